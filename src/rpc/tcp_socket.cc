@@ -48,6 +48,7 @@ Result<void> configure_socket(int descriptor) {
 void limit_incast(int descriptor, const std::string& remote_host) {
   constexpr std::string_view kCongestionControl = "cubic";
   boost::system::error_code error;
+  if (std::getenv("BBR")) return;
   if (boost::asio::ip::make_address(remote_host, error).is_loopback()) return;
   // If the host does not permit this algorithm, its default stays.
   setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),

@@ -3,15 +3,17 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
 
-constexpr int kSlowLatencyFactor = 3;
+X_KNOB(int, kSlowLatencyFactor, 3);
 // Covers scheduling delays on a fast network.
-constexpr Duration kLatencyTolerance = 30ms;
+X_KNOB(Duration, kLatencyTolerance, 30ms);
 // A slow server gets one transfer per interval from each client.
-constexpr Duration kProbeInterval = 2s;
-constexpr double kHedgesPerTransfer = 0.05;
+X_KNOB(Duration, kProbeInterval, 2s);
+X_KNOB(double, kHedgesPerTransfer, 0.05);
 
 }  // namespace
 
@@ -59,13 +61,16 @@ std::optional<Duration> ServerLatencyTracker::compute_threshold(ServerIndex serv
   return (kSlowLatencyFactor * *median) + kLatencyTolerance;
 }
 
-bool ServerLatencyTracker::is_slow(ServerIndex server_index, TimePoint now) const {
+Duration ServerLatencyTracker::estimate_latency(ServerIndex server_index, TimePoint now) const {
   const auto entry = servers_.find(server_index);
-  if (entry == servers_.end()) return false;
+  if (entry == servers_.end()) return 0s;
   const Server& server = entry->second;
-  if (server.pending_start_times.empty() && server.sample_time + kProbeInterval <= now)
-    return false;
-  const Duration latency = server.estimate_latency(now);
+  if (server.pending_start_times.empty() && server.sample_time + kProbeInterval <= now) return 0s;
+  return server.estimate_latency(now);
+}
+
+bool ServerLatencyTracker::is_slow(ServerIndex server_index, TimePoint now) const {
+  const Duration latency = estimate_latency(server_index, now);
   return latency > kLatencyTolerance &&
          latency > compute_threshold(server_index, now).value_or(Duration::max());
 }

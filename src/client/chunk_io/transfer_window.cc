@@ -4,22 +4,24 @@
 
 #include "protocol/block_codec.h"
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
 
-constexpr uint64_t kMaxWindowBytes = 64 * kMiB;
-constexpr uint64_t kInitialWindowBytes = 5 * kMiB;
-constexpr uint64_t kMinShortWindowBytes = 5 * kMiB;
-constexpr uint64_t kMinBulkWindowBytes = 2 * kMiB;
+X_KNOB(uint64_t, kMaxWindowBytes, 64 * kMiB);
+X_KNOB(uint64_t, kInitialWindowBytes, 5 * kMiB);
+X_KNOB(uint64_t, kMinShortWindowBytes, 5 * kMiB);
+X_KNOB(uint64_t, kMinBulkWindowBytes, 2 * kMiB);
 // What competing clients may have in flight together for each server, whatever the delay.
-constexpr uint64_t kSharedBytesPerServer = 4 * kMiB;
-constexpr Duration kTargetQueueDelay = 25ms;
-constexpr Duration kBaseLatencyLifetime = 10min;
+X_KNOB(uint64_t, kSharedBytesPerServer, 4 * kMiB);
+X_KNOB(Duration, kTargetQueueDelay, 25ms);
+X_KNOB(Duration, kBaseLatencyLifetime, 10min);
 // Keeps a link busy while one transfer is being verified and another one requested.
-constexpr uint64_t kMinLinkWindowBytes = 3 * kMiB;
-constexpr Duration kMaxPermitTimeout = 500ms;
-constexpr Duration kPermitPollInterval = 25ms;
-constexpr Duration kIdleTimeout = 1s;
+X_KNOB(uint64_t, kMinLinkWindowBytes, 3 * kMiB);
+X_KNOB(Duration, kMaxPermitTimeout, 500ms);
+X_KNOB(Duration, kPermitPollInterval, 25ms);
+X_KNOB(Duration, kIdleTimeout, 1s);
 
 }  // namespace
 

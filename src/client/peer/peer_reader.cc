@@ -5,44 +5,48 @@
 
 #include "protocol/limits.h"
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
+X_KNOB(size_t, SREADS, 0);
+X_KNOB(size_t, EARLYREADS, 4);
 
 // A live peer answers within this time, if only that it is still fetching the chunk.
-constexpr Duration kMaxFetchWait = 250ms;
-constexpr Duration kMinHedgeDelay = kMaxFetchWait + 200ms;
+X_KNOB(Duration, kMaxFetchWait, 250ms);
+X_KNOB(Duration, kMinHedgeDelay, kMaxFetchWait + 200ms);
 // While other replies arrive, a late one is probably queued on this client's own link.
-constexpr Duration kBusyLinkHedgeDelay = 2s;
-constexpr Duration kLinkIdleTimeout = 100ms;
-constexpr Duration kPollInterval = 50ms;
-constexpr Duration kPlanPollInterval = 2ms;
+X_KNOB(Duration, kBusyLinkHedgeDelay, 2s);
+X_KNOB(Duration, kLinkIdleTimeout, 100ms);
+X_KNOB(Duration, kPollInterval, 50ms);
+X_KNOB(Duration, kPlanPollInterval, 2ms);
 // Ends a request that hedging has long since replaced, and a read whose sources keep fetching.
-constexpr Duration kRequestTimeout = 10s;
-constexpr Duration kMinServerFallbackDelay = 3s;
-constexpr Duration kMaxConnectionWait = 150ms;
-constexpr Duration kConnectionPollInterval = 10ms;
+X_KNOB(Duration, kRequestTimeout, 10s);
+X_KNOB(Duration, kMinServerFallbackDelay, 3s);
+X_KNOB(Duration, kMaxConnectionWait, 150ms);
+X_KNOB(Duration, kConnectionPollInterval, 10ms);
 
 // The measurements of an unused peer are forgotten at this rate, so that it is tried again.
-constexpr Duration kMeasurementHalfLife = 2s;
+X_KNOB(Duration, kMeasurementHalfLife, 2s);
 // The terms of the expected completion time; see journal/source-selection.md.
-constexpr double kMeasurementWeight = 0.5;
-constexpr double kDiskWeight = 0.5;
-constexpr double kMaxJitter = 0.25;
-constexpr double kRequestWeight = 0.5;
-constexpr double kLagPerDoubling = 24;
-constexpr double kToleratedLag = 12;
-constexpr double kMaxLag = 64;
-constexpr double kRefusalLag = 24;
-constexpr int kMaxSampleFactor = 3;
-constexpr size_t kMinSampleBytes = 16 * kKiB;
+X_KNOB(double, kMeasurementWeight, 0.5);
+X_KNOB(double, kDiskWeight, 0.5);
+X_KNOB(double, kMaxJitter, 0.25);
+X_KNOB(double, kRequestWeight, 0.5);
+X_KNOB(double, kLagPerDoubling, 24);
+X_KNOB(double, kToleratedLag, 12);
+X_KNOB(double, kMaxLag, 64);
+X_KNOB(double, kRefusalLag, 24);
+X_KNOB(int, kMaxSampleFactor, 3);
+X_KNOB(size_t, kMinSampleBytes, 16 * kKiB);
 
 // The data servers count as busy, or as idle, if they take this many times as long as the peers.
 // A peer's time leaves out its wait for its own fetch, and the upload that it costs a reader.
-constexpr double kBusyServerFactor = 3;
-constexpr double kIdleServerFactor = 0.7;
-constexpr Duration kServerSampleLifetime = 1s;
-constexpr uint64_t kDecisionsPerProbe = 16;
-constexpr size_t kMaxOptionalServerReadCount = 4;
+X_KNOB(double, kBusyServerFactor, 3);
+X_KNOB(double, kIdleServerFactor, 0.7);
+X_KNOB(Duration, kServerSampleLifetime, 1s);
+X_KNOB(uint64_t, kDecisionsPerProbe, 16);
+X_KNOB(size_t, kMaxOptionalServerReadCount, 4);
 
 Counter& add_error_counter(Metrics& metrics, const std::string& cause) {
   return metrics.add_counter("capfs_peer_failed_requests_total",
@@ -83,7 +87,8 @@ Task<std::optional<ChunkSlice>> PeerReader::read_chunk(PeerRoute route,
                                                        std::shared_ptr<ChunkAssembly> assembly) {
   // The first members of a large swarm see a small one, and must not queue whole windows.
   while (route.should_wait_for_plan() || (!route.is_stable() && route.is_server_reader() &&
-                                          server_read_count_ >= kMaxOptionalServerReadCount)) {
+                                          server_read_count_ >= EARLYREADS) ||
+     (SREADS > 0 && route.is_large_file() && route.is_server_reader() && server_read_count_ >= SREADS)) {
     co_await server_read_ended_.wait_for(kPlanPollInterval);
   }
   if (should_use_servers(route)) co_return std::nullopt;
@@ -131,6 +136,7 @@ Task<Result<ChunkSlice>> PeerReader::measure_server_read(Task<Result<ChunkSlice>
   ++server_read_count_;
   Result<ChunkSlice> slice = co_await read;
   --server_read_count_;
+  x_trace("server {:.1f}", (loop_.get_time() - start_time) / 1us / 1e3);
   server_read_ended_.notify_all();
   if (!slice) co_return slice;
   if (loop_.get_time() - server_delivery_time_ > kServerSampleLifetime) server_duration_.reset();
@@ -144,7 +150,7 @@ bool PeerReader::should_use_servers(const PeerRoute& route) {
       server_duration_ && loop_.get_time() - server_delivery_time_ < kServerSampleLifetime;
   if (!route.is_server_reader()) {
     return route.is_optional_server_reader() && is_measured && peer_duration_ &&
-           server_read_count_ < kMaxOptionalServerReadCount &&
+           server_read_count_ < (SREADS ? SREADS : kMaxOptionalServerReadCount) &&
            *server_duration_ < kIdleServerFactor * *peer_duration_;
   }
   if (!is_measured) return true;

@@ -5,21 +5,24 @@
 
 #include "protocol/limits.h"
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
+X_KNOB(double, SERVERS, 0);
 
 // 2^32 divided by the golden ratio: any run of consecutive origins is spread evenly over the ring.
-constexpr uint64_t kOriginStep = 0x9e3779b9;
-constexpr double kRingRankCount = 0x1p31;
-constexpr double kMinServerUtilization = 0.5;
-constexpr double kMaxServerUtilization = 2;
-constexpr double kMaxServerShare = 0.03;
-constexpr double kMinOptionalServerShare = 1.0 / 3;
+X_KNOB(uint64_t, kOriginStep, 0x9e3779b9);
+X_KNOB(double, kRingRankCount, 0x1p31);
+X_KNOB(double, kMinServerUtilization, 0.5);
+X_KNOB(double, kMaxServerUtilization, 2);
+X_KNOB(double, kMaxServerShare, 0.03);
+X_KNOB(double, kMinOptionalServerShare, 1.0 / 3);
 // Of the members of a chunk's swarm.
-constexpr double kTreeFanOut = 3;
-constexpr double kSplitTreeFanOut = 2;
-constexpr double kRelayFraction = 0.4;
-constexpr uint64_t kMinLongReadBytes = 128 * kMiB;
+X_KNOB(double, kTreeFanOut, 3);
+X_KNOB(double, kSplitTreeFanOut, 2);
+X_KNOB(double, kRelayFraction, 0.4);
+X_KNOB(uint64_t, kMinLongReadBytes, 128 * kMiB);
 
 }  // namespace
 
@@ -83,6 +86,10 @@ NetworkLocation PeerRoute::find_location(const Address& address) const {
 
 double PeerRoute::get_relative_rank() const { return rank_ / kRingRankCount; }
 
+double PeerRoute::estimate_later_levels() const {
+  return std::max(0.0, std::log2(plan_->member_count / (1 + estimate_index(rank_))));
+}
+
 double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
   if (origin_) return 0;
   // Earlier members would upload too many copies, and later ones would add levels.
@@ -97,6 +104,7 @@ double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
 
 double PeerRoute::compute_server_reader_count() const {
   // A queue at the servers would delay every other member, so a larger swarm leaves them slack.
+  if (SERVERS > 0 && plan_->is_large_file) return SERVERS;
   const double capacity = plan_->server_reader_count;
   return plan_->burst_reader_count +
          std::max(capacity * std::min(1.0, capacity / plan_->member_count),

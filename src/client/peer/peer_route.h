@@ -74,6 +74,8 @@ class PeerRoute {
   // From 0 for the lowest rank on the ring to 1 for the highest.
   double get_relative_rank() const;
   // The remaining methods follow the changes of the plan.
+  // Returns how often a chunk's holders double between this rank and the highest. Requires a plan.
+  double estimate_later_levels() const;
   // Returns the members that have a lower rank or have cached the chunk.
   std::vector<PeerSource> list_sources() const;
   // The next seven require a plan.
@@ -92,6 +94,7 @@ class PeerRoute {
   bool has_server_rank() const { return estimate_index(rank_) < compute_server_reader_count(); }
   // Returns an unknown location if the plan does not list `address`.
   NetworkLocation find_location(const Address& address) const;
+  const Address& get_own_address() const { return plan_->own_member.address; }
   bool is_large_file() const { return plan_ && plan_->is_large_file; }
   // True if this client has such a rank, and no near source.
   bool is_server_reader() const;

@@ -7,58 +7,64 @@
 
 #include "protocol/limits.h"
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
 
 // A live peer answers a query within two mean transfer durations, or these bounds, if only that
 // it is still fetching the chunk.
-constexpr Duration kMinQueryWait = 50ms;
-constexpr Duration kMaxQueryWait = 250ms;
-constexpr Duration kPollInterval = 25ms;
-constexpr Duration kCallTimeout = 10s;
-constexpr Duration kMinServerFallbackDelay = 3s;
-constexpr Duration kMaxConnectionWait = 150ms;
-constexpr Duration kConnectionPollInterval = 5ms;
+X_KNOB(Duration, kMinQueryWait, 50ms);
+X_KNOB(Duration, kMaxQueryWait, 250ms);
+X_KNOB(Duration, kPollInterval, 25ms);
+X_KNOB(Duration, kCallTimeout, 10s);
+X_KNOB(Duration, kMinServerFallbackDelay, 3s);
+X_KNOB(Duration, kMaxConnectionWait, 150ms);
+X_KNOB(Duration, kConnectionPollInterval, 5ms);
 
 // The windows, in transfers, grow while a transfer takes less than this beyond a round trip.
-constexpr Duration kTargetDelay = 35ms;
-constexpr double kMinWindow = 4;
+X_KNOB(Duration, kTargetDelay, 35ms);
+X_KNOB(double, kMinWindow, 4);
 // A member that is behind its peers needs a larger share of their uploads and of its own processor.
-constexpr double kMinCatchUpWindow = 8;
-constexpr uint64_t kCatchUpLagBytes = 6 * kMiB;
-constexpr Duration kCatchUpDuration = 250ms;
+X_KNOB(double, kMinCatchUpWindow, 8);
+X_KNOB(uint64_t, kCatchUpLagBytes, 6 * kMiB);
+X_KNOB(Duration, kCatchUpDuration, 250ms);
 // After the fetch of a small file; see journal/link-window.md.
-constexpr Duration kLowDelayDuration = 1s;
-constexpr Duration kLowTargetDelay = 15ms;
-constexpr int64_t kMinLowDelayWindow = 2;
-constexpr double kMaxWindow = 64;
-constexpr double kWindowStep = 0.5;
+X_KNOB(Duration, kLowDelayDuration, 1s);
+X_KNOB(Duration, kLowTargetDelay, 15ms);
+X_KNOB(int64_t, kMinLowDelayWindow, 2);
+X_KNOB(double, kMaxWindow, 64);
+X_KNOB(double, kWindowStep, 0.5);
 // Other members wait for the chunks of which this client has a low rank. The lowest rank starts
 // this many reads earlier than the highest, and earlier still for each level of the swarm below it.
-constexpr double kRankOrderWeight = 16;
-constexpr double kLevelOrderWeight = 8;
-constexpr double kMinRelativeRank = 0.01;
+X_KNOB(double, kRankOrderWeight, 16);
+X_KNOB(double, kLevelOrderWeight, 8);
+X_KNOB(double, kMinRelativeRank, 0.01);
 
 // Members that fetch from one holder in different orders can then supply each other.
-constexpr double kRandomOrderWeight = 16;
+X_KNOB(double, kRandomOrderWeight, 16);
 // A member waits only for its nearest predecessors on the ring. Otherwise all would fetch from the
 // lowest rank, which has the chunk first.
-constexpr ptrdiff_t kMinPredecessorCount = 2;
-constexpr ptrdiff_t kPredecessorDivisor = 2;
-constexpr double kRepeatedQueryCost = 4;
-constexpr Duration kDurationNoise = 10ms;
+X_KNOB(ptrdiff_t, kMinPredecessorCount, 2);
+X_KNOB(ptrdiff_t, kPredecessorDivisor, 2);
+X_KNOB(double, kRepeatedQueryCost, 4);
+X_KNOB(Duration, kDurationNoise, 10ms);
 
 // A call is overdue after this many mean transfer durations, and the minimum.
-constexpr int kOverdueFactor = 3;
-constexpr Duration kMinOverdueDelay = 100ms;
-constexpr Duration kInitialOverdueDelay = 450ms;
+X_KNOB(int, kOverdueFactor, 3);
+X_KNOB(Duration, kMinOverdueDelay, 100ms);
+X_KNOB(Duration, kInitialOverdueDelay, 450ms);
 // A peer is slow if it takes this many times as long as this client, plus the margin.
-constexpr int kSlowFactor = 3;
-constexpr Duration kSlowMargin = 25ms;
-constexpr uint64_t kMaxLagBytes = 24 * kMiB;
-constexpr Duration kSlowUploadLifetime = 2s;
-constexpr Duration kProbeInterval = 100ms;
+X_KNOB(int, kSlowFactor, 3);
+X_KNOB(Duration, kSlowMargin, 25ms);
+X_KNOB(uint64_t, kMaxLagBytes, 24 * kMiB);
+X_KNOB(Duration, kSlowUploadLifetime, 2s);
+X_KNOB(Duration, kProbeInterval, 100ms);
 
+std::map<void*, Duration> x_starts;
+std::map<Address, int> x_load;
+X_KNOB(int, OK, 0); X_KNOB(double, OW, 0); X_KNOB(double, OSEL, 0); X_KNOB(size_t, OS, 2); X_KNOB(int, ANY, 0);
+X_KNOB(double, DW, 0); X_KNOB(double, DK, 0); X_KNOB(double, DWAIT, 60); X_KNOB(int, URGENT, 0);
 bool is_connected(const Peer* peer) {
   return peer != nullptr && peer->state == Peer::State::kConnected;
 }
@@ -104,6 +110,8 @@ Task<std::optional<ChunkSlice>> SwarmScheduler::read_chunk(PeerRoute route,
     end_transfer(*read);
   };
   TimePoint wait_start_time = loop_.get_time();
+  static const bool x_on = std::getenv("SIMTRACE");
+  if (x_on) x_starts[read.get()] = wait_start_time.time_since_epoch();
   while (!read->chunk) {
     abandon_overdue_calls(*read);
     Duration timeout = kPollInterval;
@@ -187,7 +195,7 @@ void SwarmScheduler::update_sources(Read& read) {
   ptrdiff_t predecessor_count = 0;
   for (const SwarmPlan::Member* member : members) {
     if (route.is_predecessor(*member)) {
-      if (predecessor_count >= max_count) continue;
+      if (predecessor_count >= max_count && !(ANY && read.holders.contains(member->address))) continue;
       if (is_connected(peers_.find_peer(member->address))) ++predecessor_count;
     }
     read.sources.push_back(member->address);
@@ -232,7 +240,8 @@ void SwarmScheduler::query_source(const std::shared_ptr<Read>& read) {
     if (read->holders.contains(address)) continue;
     const double cost =
         (kRepeatedQueryCost * static_cast<double>(read->queried_sources.count(address))) +
-        peer->request_count + generate_fraction();
+        peer->request_count + generate_fraction() + (OW > 0 ? OW * x_load[address] : 0) +
+        (DW > 0 && transfer_duration_ && peer->transfer_duration && loop_.get_time() - peer->delivery_time < 500ms ? DW * (*peer->transfer_duration / 1us) / (*transfer_duration_ / 1us + 1.0) : 0);
     if (!best_address || cost < best_cost) {
       best_address = address;
       best_cost = cost;
@@ -302,9 +311,10 @@ const Address* SwarmScheduler::select_holder(const Read& read) {
         loop_.get_time() < peer->penalty_end_time) {
       continue;
     }
+    if (OK > 0 && x_load[address] >= OK && read.sources.size() > OS && (read.route.get_members().empty() || read.route.has_near_source())) continue;
     const std::chrono::duration<double> duration =
         peer->transfer_duration.value_or(transfer_duration_.value_or(0s)) + kDurationNoise;
-    const double cost = (peer->transfer_count + 1 + (generate_fraction() / 2)) * duration.count();
+    const double cost = OSEL > 0 ? x_load[address] + generate_fraction() : (peer->transfer_count + 1 + (generate_fraction() / 2)) * duration.count();
     if (best_address == nullptr || cost < best_cost) {
       best_address = &address;
       best_cost = cost;
@@ -328,8 +338,9 @@ void SwarmScheduler::record_small_fetch() {
 
 void SwarmScheduler::start_transfers() {
   for (const std::shared_ptr<Read>& read : reads_) {
-    if (transfer_count_ >= get_window()) return;
+    if (transfer_count_ >= get_window() && !URGENT) return;
     if (read->transfer_call || read->chunk) continue;
+    if (transfer_count_ >= get_window() && (read->sources.size() > OS && read->route.has_near_source())) continue;
     if (const Address* const address = select_holder(*read)) {
       tasks_.spawn(run_transfer(read, *address));
     }
@@ -343,11 +354,22 @@ Task<> SwarmScheduler::run_transfer(std::shared_ptr<Read> read, Address address)
   Peer& peer = *peers_.find_peer(address);
   ++peer.request_count;
   ++peer.transfer_count;
+  ++x_load[address];
   Result<ChunkSlice> chunk = co_await read->transfer(address);
+  --x_load[address];
   --peer.request_count;
   --peer.transfer_count;
   peer.last_use_time = loop_.get_time();
   if (chunk) {
+    static FILE* x_file = std::getenv("SIMTRACE") ? fopen(std::getenv("SIMTRACE"), "w") : nullptr;
+    if (x_file) {
+      const auto& x_members = read->route.get_members();
+      const auto x_member = std::ranges::find(x_members, address, &SwarmPlan::Member::address);
+      fmt::print(x_file, "{} {} {} {} {} {} {:.4f} {} {} {} {}\n", read->route.get_own_address().host, address.host, read->request.offset() >> 20, x_starts[read.get()] / 1us, send_time.time_since_epoch() / 1us, loop_.get_time().time_since_epoch() / 1us,
+        read->route.get_relative_rank(), x_member == x_members.end() ? 9 : int(read->route.get_distance(*x_member)), read->sources.size(), read->holders.size(), transfer_count_);
+      fflush(x_file);
+    }
+    x_trace("peer {:.1f} {} {} {} {:.1f}", (loop_.get_time() - send_time) / 1us / 1e3, read->request.offset() >> 20, address.host, transfer_count_, window_);
     record_transfer(peer, loop_.get_time() - send_time);
     read->chunk = *std::move(chunk);
   } else {

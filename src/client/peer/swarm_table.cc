@@ -4,43 +4,52 @@
 
 #include "protocol/limits.h"
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
 
 // In units of ClientOptions::min_peer_chunk_bytes.
-constexpr uint64_t kMinSwarmFileSize = 8;
-constexpr uint64_t kMaxUnscheduledFileSize = 32;
-constexpr size_t kMaxFetchedOffsetCount = 48;
+X_KNOB(uint64_t, kMinSwarmFileSize, 8);
+X_KNOB(uint64_t, kMaxUnscheduledFileSize, 32);
+X_KNOB(size_t, kMaxFetchedOffsetCount, 48);
 // A reader is scanning a file if it has read this fraction of the data before its position.
-constexpr double kMinScannedFraction = 0.25;
+X_KNOB(double, kMinScannedFraction, 0.25);
 
 // Beyond its own window, a member fetches this far for its peers. One that trails by more refuses.
-constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
+X_KNOB(uint64_t, kMaxRelayDistance, 16 * kMiB);
+// A chunk passes about one level of members for each doubling of its holders, which takes longer
+// than the read-ahead lasts. So the lowest ranks start earlier. See journal/early-fetches.md.
+X_KNOB(uint32_t, kMinEarlyFetchMemberCount, 0);
+X_KNOB(double, kReadAheadLevelCount, 0);
+X_KNOB(double, kLeadBytesPerLevel, 8 * kMiB);
+X_KNOB(uint64_t, kMaxLeadBytes, 96 * kMiB);
+X_KNOB(double, RAMP, 1);
 // What the levels of a swarm add to a read, as the data that a link transfers in that time.
-constexpr double kSwarmDelayBytes = 6 * kMiB;
+X_KNOB(double, kSwarmDelayBytes, 6 * kMiB);
 // Among members that also fetch a large file, the levels take at least this many times as long.
-constexpr double kBusySwarmDelayFactor = 8;
+X_KNOB(double, kBusySwarmDelayFactor, 8);
 // The levels of a swarm that relays ranges add this part of a chunk's time, or the round trips.
-constexpr double kMinSplitSwarmDelayRatio = 0.6;
-constexpr double kSplitSwarmRoundTripCount = 12;
-constexpr double kMaxSplitRootDelayRatio = 2;
+X_KNOB(double, kMinSplitSwarmDelayRatio, 0.6);
+X_KNOB(double, kSplitSwarmRoundTripCount, 12);
+X_KNOB(double, kMaxSplitRootDelayRatio, 2);
 constexpr std::chrono::duration<double> kAssumedChunkDuration = 8ms;
-constexpr uint64_t kServersPerChunk = 3;
+X_KNOB(uint64_t, kServersPerChunk, 3);
 
-constexpr Duration kLongLifetime = 60s;
+X_KNOB(Duration, kLongLifetime, 60s);
 // Only a burst of requests for one chunk is worth new connections.
-constexpr Duration kShortLifetime = 2s;
+X_KNOB(Duration, kShortLifetime, 2s);
 // Plans change quickly while simultaneous readers join, so the interval starts short and doubles.
-constexpr Duration kMinRenewalInterval = 25ms;
-constexpr Duration kStableRenewalInterval = 100ms;
+X_KNOB(Duration, kMinRenewalInterval, 25ms);
+X_KNOB(Duration, kStableRenewalInterval, 100ms);
 // Reads wait while each renewal finds this many times as many members.
-constexpr double kFastGrowthFactor = 1.25;
-constexpr Duration kGrowthRenewalInterval = 5ms;
-constexpr Duration kMaxRenewalInterval = 1s;
-constexpr Duration kIdleTimeout = 1s;
+X_KNOB(double, kFastGrowthFactor, 1.25);
+X_KNOB(Duration, kGrowthRenewalInterval, 5ms);
+X_KNOB(Duration, kMaxRenewalInterval, 1s);
+X_KNOB(Duration, kIdleTimeout, 1s);
 // A new tracker knows all members once each has renewed. Until then, the old plan is better.
-constexpr Duration kTrackerChangeDelay = 2500ms;
-constexpr size_t kMaxFileSwarmCount = 256;
+X_KNOB(Duration, kTrackerChangeDelay, 2500ms);
+X_KNOB(size_t, kMaxFileSwarmCount, 256);
 
 }  // namespace
 
@@ -93,9 +102,16 @@ SwarmTable::Membership SwarmTable::track_fetch(const std::shared_ptr<FileSwarm>&
   return {PeerRoute(swarm->plan, swarm->id, offset), {swarm.get(), end_fetch}};
 }
 
+uint64_t SwarmTable::FileSwarm::compute_lead_bytes(uint64_t offset) const {
+  const double level_count =
+      PeerRoute(plan, id, offset).estimate_later_levels() - kReadAheadLevelCount;
+  return std::min(max_lead_bytes,
+                  static_cast<uint64_t>(std::max(0.0, level_count) * kLeadBytesPerLevel));
+}
+
 // The second condition bounds what a reader wastes if it stops early.
 bool SwarmTable::FileSwarm::can_fetch_ahead(const CachedInode& inode, uint64_t offset) const {
-  return offset < std::max(requested_offset, inode.reads.scan_offset) + kMaxRelayDistance &&
+  return offset < std::max(requested_offset, inode.reads.scan_offset) + kMaxRelayDistance + compute_lead_bytes(offset) &&
          relayed_bytes < inode.reads.scanned_bytes && has_asked_tracker;
 }
 
@@ -106,7 +122,9 @@ Result<SwarmTable::Membership> SwarmTable::find_relay_route(const CachedInode& i
       !swarm->can_fetch_ahead(inode, extent.offset())) {
     return make_error(ErrorCode::kNotFound, "inode_id={} is not being relayed", inode.id);
   }
-  swarm->relayed_bytes += extent.chunk().size();
+  if (extent.offset() >= swarm->requested_offset + swarm->compute_lead_bytes(extent.offset())) {
+    swarm->relayed_bytes += extent.chunk().size();
+  }
   return track_fetch(swarm, extent.offset());
 }
 
@@ -115,6 +133,22 @@ bool SwarmTable::should_defer_relay(const CachedInode& inode, const proto::Exten
   return swarm && !swarm->can_fetch_ahead(inode, extent.offset()) &&
          extent.offset() >= swarm->requested_offset &&
          extent.offset() < swarm->requested_offset + options_.read_ahead_bytes;
+}
+
+std::vector<uint64_t> SwarmTable::list_early_offsets(const CachedInode& inode) const {
+  std::vector<uint64_t> offsets;
+  const auto swarm = find_file_swarm(inode);
+  if (!swarm || !swarm->plan->is_large_file || swarm->plan->member_count < kMinEarlyFetchMemberCount) {
+    return offsets;
+  }
+  const uint64_t begin = divide_rounding_up(swarm->requested_offset, kSegmentSize) * kSegmentSize;
+  // At the start of the file, the first chunks need the data servers.
+  const uint64_t end = std::min(inode.get_content_attributes().size(),
+                                begin + std::min<uint64_t>(begin * RAMP, swarm->max_lead_bytes));
+  for (uint64_t offset = begin; offset < end; offset += kSegmentSize) {
+    if (offset < begin + swarm->compute_lead_bytes(offset)) offsets.push_back(offset);
+  }
+  return offsets;
 }
 
 bool SwarmTable::is_relay(const CachedInode& inode, uint64_t offset) const {
@@ -204,6 +238,10 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
   }
   if (file_swarms_.size() >= kMaxFileSwarmCount) return nullptr;
   auto swarm = std::make_shared<FileSwarm>(swarm_id, make_plan(), Condition(loop_));
+  // A chunk must stay in memory until this client and its peers have read it.
+  const uint64_t max_unread_bytes = options_.memory_cache_bytes / 2;
+  swarm->max_lead_bytes = std::min(
+      kMaxLeadBytes, max_unread_bytes - std::min(max_unread_bytes, options_.read_ahead_bytes));
   file_swarms_.emplace(swarm_id, swarm);
   tasks_.spawn(renew_membership(swarm, inode.get_content_attributes().size()));
   return swarm;

@@ -2,17 +2,20 @@
 
 #include "client/chunk_io/transfer_window.h"
 
+#include "base/x_knob.h"
+#include <absl/cleanup/cleanup.h>
+
 namespace capfs {
 namespace {
 
-constexpr uint64_t kMaxConcurrentTransfers = 32;
+X_KNOB(uint64_t, kMaxConcurrentTransfers, 32);
 // Of one SplitFetch. The replies of several servers would overflow the queue of the client's link.
-constexpr uint32_t kMaxConcurrentServerRanges = 4;
-constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kRelayPollInterval = 20ms;
+X_KNOB(uint32_t, kMaxConcurrentServerRanges, 4);
+X_KNOB(Duration, kRetryDelay, 100ms);
+X_KNOB(Duration, kRelayPollInterval, 20ms);
 // A smaller fetch has mostly bytes that the application has not read yet.
-constexpr size_t kMinReleasedBytes = 3 * size_t{kBlockSize};
-constexpr uint64_t kMaxFirstWindowBytes = 64 * kMiB;
+X_KNOB(size_t, kMinReleasedBytes, 3 * size_t{kBlockSize});
+X_KNOB(uint64_t, kMaxFirstWindowBytes, 64 * kMiB);
 
 Counter& add_fetch_counter(Metrics& metrics, const std::string& source) {
   return metrics.add_counter("capfs_client_fetched_bytes_total",
@@ -142,6 +145,22 @@ Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Ex
   co_return *transfer->result;
 }
 
+std::vector<uint64_t> ChunkFetcher::list_early_offsets(const CachedInode& inode) const {
+  return peers_ == nullptr ? std::vector<uint64_t>() : peers_->swarms->list_early_offsets(inode);
+}
+
+void ChunkFetcher::start_relay(FillToken token, proto::Extent extent) {
+  const Result<Digest> digest = parse_digest(extent.chunk().digest());
+  const BlockRange blocks = get_extent_blocks(extent);
+  // Peers exchange only whole chunks.
+  if (!digest || blocks.get_byte_count(extent.chunk().size()) != extent.chunk().size() ||
+      is_cached(extent) || find_transfer(*digest, blocks)) {
+    return;
+  }
+  start_transfer({std::move(token), std::move(extent), *digest, blocks, Condition(loop_)},
+                 FetchPurpose::kRelay);
+}
+
 std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::find_transfer(const Digest& digest,
                                                                     BlockRange blocks) const {
   for (auto [next, end] = transfers_.equal_range(digest); next != end; ++next) {
@@ -159,6 +178,7 @@ std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::start_transfer(Transfer tr
 }
 
 Task<> ChunkFetcher::run_transfer(std::shared_ptr<Transfer> transfer, FetchPurpose purpose) {
+  x_poll();
   const auto position = transfers_.emplace(transfer->digest, transfer);
   transfer->start_time = loop_.get_time();
   transfer->result = co_await read_blocks(transfer.get(), purpose);
@@ -211,6 +231,7 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
     membership = co_await peers_->swarms->find_route(&inode, &extent);
   }
   transfer->rank = membership.route.get_rank();
+  x_trace("route {:.1f} {} {}", (loop_.get_time() - transfer->start_time) / 1us / 1e3, extent.offset() >> 20, membership.route.get_rank());
   transfer->changed.notify_all();
   if (membership.route.should_split_chunk() && !transfer->assembly) {
     Result<ChunkSlice> chunk = co_await transfer->split_fetch.read_chunk(
@@ -241,6 +262,8 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
 Task<Result<ChunkSlice>> ChunkFetcher::read_range(Transfer* transfer, PeerRoute route,
                                                   FetchPurpose purpose, BlockRange blocks) {
   CAPFS_CO_RETURN_IF_ERROR(transfer->token.check());
+  const TimePoint x_start = loop_.get_time();
+  const absl::Cleanup x_end = [&, is_server = route.is_server_reader(), rank = route.get_rank()] { x_trace("range {:.1f} {} {} {}", (loop_.get_time() - x_start) / 1us / 1e3, blocks.begin, rank, is_server); };
   if (!route.is_server_reader()) {
     const proto::Extent& extent = transfer->extent;
     const auto request = make_peer_request(transfer->token.get_inode().id, extent, blocks);
@@ -307,6 +330,7 @@ Result<ChunkSlice> ChunkFetcher::complete_fill(const Transfer& transfer, ChunkSl
       static_cast<double>(slice.data.size() - reused_bytes - transfer.peer_range_bytes));
   peer_byte_count_.Increment(transfer.peer_range_bytes);
   piece_byte_count_.Increment(reused_bytes);
+  x_trace("fill {:.1f} {}", (loop_.get_time() - transfer.start_time) / 1us / 1e3, transfer.extent.offset() >> 20);
   delta_.record_fill(transfer.extent.chunk(), slice);
   if (transfer.assembly && transfer.assembly->get_derivation()) {
     cache_.insert_derived_chunk(slice, *transfer.assembly->get_derivation());

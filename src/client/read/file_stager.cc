@@ -3,18 +3,20 @@
 #include "client/read/cached_extent.h"
 #include "protocol/limits.h"
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
 
 // For a cancellation, a close, and cache space that another file frees.
-constexpr Duration kPollInterval = 100ms;
+X_KNOB(Duration, kPollInterval, 100ms);
 // Staging ends this long after the grant or the last sequential read.
-constexpr Duration kIdleTimeout = 2s;
+X_KNOB(Duration, kIdleTimeout, 2s);
 // After the grant, the bytes fetched for each byte that the application reads in sequence.
-constexpr uint64_t kFetchedBytesPerReadByte = 4;
+X_KNOB(uint64_t, kFetchedBytesPerReadByte, 4);
 // The kernel splits a large read into concurrent requests, which may arrive out of order.
-constexpr uint64_t kMaxReorderedReadCount = 4;
-constexpr size_t kStripeBatchSize = 3;
+X_KNOB(uint64_t, kMaxReorderedReadCount, 4);
+X_KNOB(size_t, kStripeBatchSize, 3);
 
 Task<> restart_stages(Session* session) {
   if (!co_await session->wait_for_lease()) co_return;
@@ -152,6 +154,7 @@ Task<> FileStager::run_stage(std::shared_ptr<Stage> stage) {
     for (const proto::Extent& extent : extents)
       segment.unread_marks.push_back(mark_as_unread(cache_, extent));
     tasks_.spawn(fetch_segment(stage, *offset, std::move(extents), std::move(permit)));
+    reader_.start_early_fetches(token);
   }
   const auto entry = stages_.find(inode.id);
   if (entry == stages_.end() || entry->second != stage) co_return;

@@ -8,24 +8,26 @@
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
 
+#include "base/x_knob.h"
+
 namespace capfs {
 namespace {
 
-constexpr size_t kMaxConcurrentSegments = 16;
+X_KNOB(size_t, kMaxConcurrentSegments, 16);
 // For each shard. It retains a reply, with the file's extended attributes, until a later request
 // acknowledges it, and evicts a session whose retained replies are above a limit.
-constexpr uint64_t kMaxUnansweredCommits = 1024;
+X_KNOB(uint64_t, kMaxUnansweredCommits, 1024);
 // A commit is closed at this size. One more segment still fits in kMaxRequestBytes.
-constexpr size_t kTargetCommitBytes = kMaxRequestBytes * 3 / 4;
-constexpr size_t kExtentFramingBytes = 4;
+X_KNOB(size_t, kTargetCommitBytes, kMaxRequestBytes * 3 / 4);
+X_KNOB(size_t, kExtentFramingBytes, 4);
 // Readers lag behind the writer by one step, and each step costs a message to each of them.
-constexpr int kElapsedTimePerStepInterval = 16;
-constexpr int kMaxStepIntervalFactor = 12;
-constexpr Duration kCompactionTimeout = 60s;
-constexpr Duration kCompactionRetryDelay = 1s;
-constexpr Duration kStallReportInterval = 5s;
+X_KNOB(int, kElapsedTimePerStepInterval, 16);
+X_KNOB(int, kMaxStepIntervalFactor, 12);
+X_KNOB(Duration, kCompactionTimeout, 60s);
+X_KNOB(Duration, kCompactionRetryDelay, 1s);
+X_KNOB(Duration, kStallReportInterval, 5s);
 // The fetched, the concatenated and the compressed bytes of a segment, and a margin.
-constexpr uint64_t kBytesPerCompaction = 8 * kSegmentSize;
+X_KNOB(uint64_t, kBytesPerCompaction, 8 * kSegmentSize);
 
 proto::Extent make_extent(uint64_t begin, uint64_t end, const DirtyChunk& chunk,
                           uint32_t chunk_offset) {
@@ -114,6 +116,7 @@ bool Flusher::can_be_inline(size_t size) const {
 }
 
 void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t min_bytes) {
+  x_poll();
   std::shared_ptr<DirtyChunk> chunk =
       inode.writes.dirty_data.seal_segment(segment_index, min_bytes, memory_);
   if (!chunk) return;
@@ -138,11 +141,13 @@ Task<Result<void>> Flusher::flush(InodePointer inode) {
     segments.push_back({.segment_index = segment_index,
                         .pieces = writes.dirty_data.find_segment_pieces(segment_index)});
   }
+  x_trace("flush 0");
   flush.next_step_time = loop_.get_time() + options_.flush_step_interval;
   std::span<SegmentCommit> remaining = segments;
   do {
     const size_t segment_count = co_await wait_for_step(&flush, remaining);
     CAPFS_CO_RETURN_IF_ERROR(co_await commit_step(&flush, remaining.first(segment_count)));
+    x_trace("step 0 {}", segment_count);
     remaining = remaining.subspan(segment_count);
   } while (!remaining.empty());
   inode->writes.compaction_deadline.reset();
