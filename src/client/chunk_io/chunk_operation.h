@@ -253,8 +253,25 @@ class ChunkOperation {
   void record_success(const Attempt& winner) {
     context_.hedge_policy.record_latency(context_.loop.get_time() - winner.start_time);
     for (const Attempt& attempt : attempts_.get_pending_attempts()) {
-      if (attempt.start_time < winner.start_time) penalize_server(attempt.server_index);
+      if (attempt.start_time < winner.start_time) penalize_server(find_delaying_server(attempt));
     }
+  }
+
+  // Returns the attempt's server with the highest latency, if that is at least half of the
+  // attempt's age, and otherwise its primary. A penalty for each primary that waits for a slow
+  // member would leave few of them to forward all chunks.
+  ServerIndex find_delaying_server(const Attempt& attempt) const {
+    const TimePoint now = context_.loop.get_time();
+    ServerIndex delaying_index = attempt.server_index;
+    Duration max_latency = std::max(context_.latencies.estimate_latency(delaying_index, now),
+                                    (now - attempt.start_time) / 2);
+    for (const ServerIndex index : list_servers({attempt.server_index, attempt.copyset_id})) {
+      const Duration latency = context_.latencies.estimate_latency(index, now);
+      if (latency <= max_latency) continue;
+      max_latency = latency;
+      delaying_index = index;
+    }
+    return delaying_index;
   }
 
   OperationContext& context_;

@@ -59,13 +59,16 @@ std::optional<Duration> ServerLatencyTracker::compute_threshold(ServerIndex serv
   return (kSlowLatencyFactor * *median) + kLatencyTolerance;
 }
 
-bool ServerLatencyTracker::is_slow(ServerIndex server_index, TimePoint now) const {
+Duration ServerLatencyTracker::estimate_latency(ServerIndex server_index, TimePoint now) const {
   const auto entry = servers_.find(server_index);
-  if (entry == servers_.end()) return false;
+  if (entry == servers_.end()) return 0s;
   const Server& server = entry->second;
-  if (server.pending_start_times.empty() && server.sample_time + kProbeInterval <= now)
-    return false;
-  const Duration latency = server.estimate_latency(now);
+  if (server.pending_start_times.empty() && server.sample_time + kProbeInterval <= now) return 0s;
+  return server.estimate_latency(now);
+}
+
+bool ServerLatencyTracker::is_slow(ServerIndex server_index, TimePoint now) const {
+  const Duration latency = estimate_latency(server_index, now);
   return latency > kLatencyTolerance &&
          latency > compute_threshold(server_index, now).value_or(Duration::max());
 }

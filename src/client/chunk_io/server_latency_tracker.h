@@ -25,6 +25,8 @@ class ServerLatencyTracker {
   // A slow server without a pending transfer is reported as normal after an interval, until one
   // transfer has started. That transfer measures it again.
   bool is_slow(ServerIndex server_index, TimePoint now) const;
+  // Returns zero for a server without a recent or pending transfer.
+  Duration estimate_latency(ServerIndex server_index, TimePoint now) const;
   // True if the server is slow, and its transfer from `start_time` is itself late.
   bool is_overdue(ServerIndex server_index, TimePoint start_time, TimePoint now) const;
   // Charges the budget for repeating an overdue transfer. Completed transfers refill it.

@@ -8,12 +8,14 @@
 namespace capfs {
 namespace {
 
+double tune(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
+
 // 2^32 divided by the golden ratio: any run of consecutive origins is spread evenly over the ring.
 constexpr uint64_t kOriginStep = 0x9e3779b9;
 constexpr double kRingRankCount = 0x1p31;
-constexpr double kMinServerUtilization = 0.5;
+const double kMinServerUtilization = tune("UTIL", 0.5);
 constexpr double kMaxServerUtilization = 2;
-constexpr double kMaxServerShare = 0.03;
+const double kMaxServerShare = tune("SHARE", 0.03);
 constexpr double kMinOptionalServerShare = 1.0 / 3;
 // Of the members of a chunk's swarm.
 constexpr double kTreeFanOut = 3;
@@ -82,6 +84,10 @@ NetworkLocation PeerRoute::find_location(const Address& address) const {
 }
 
 double PeerRoute::get_relative_rank() const { return rank_ / kRingRankCount; }
+
+double PeerRoute::estimate_later_levels() const {
+  return std::max(0.0, std::log2(plan_->member_count / (1 + estimate_index(rank_))));
+}
 
 double PeerRoute::compute_source_cost(const SwarmPlan::Member& member) const {
   if (origin_) return 0;

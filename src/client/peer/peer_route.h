@@ -74,6 +74,8 @@ class PeerRoute {
   // From 0 for the lowest rank on the ring to 1 for the highest.
   double get_relative_rank() const;
   // The remaining methods follow the changes of the plan.
+  // Returns how often a chunk's holders double between this rank and the highest. Requires a plan.
+  double estimate_later_levels() const;
   // Returns the members that have a lower rank or have cached the chunk.
   std::vector<PeerSource> list_sources() const;
   // The next seven require a plan.

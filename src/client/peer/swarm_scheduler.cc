@@ -10,6 +10,8 @@
 namespace capfs {
 namespace {
 
+double tune(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
+
 // A live peer answers a query within two mean transfer durations, or these bounds, if only that
 // it is still fetching the chunk.
 constexpr Duration kMinQueryWait = 50ms;
@@ -22,9 +24,10 @@ constexpr Duration kConnectionPollInterval = 5ms;
 
 // The windows, in transfers, grow while a transfer takes less than this beyond a round trip.
 constexpr Duration kTargetDelay = 35ms;
-constexpr double kMinWindow = 4;
+const double kMinWindow = tune("MINW", 4);
+const double kMinPeerWindow = tune("PEERW", 1);
 // A member that is behind its peers needs a larger share of their uploads and of its own processor.
-constexpr double kMinCatchUpWindow = 8;
+const double kMinCatchUpWindow = kMinWindow + 4;
 constexpr uint64_t kCatchUpLagBytes = 6 * kMiB;
 constexpr Duration kCatchUpDuration = 250ms;
 // After the fetch of a small file; see journal/link-window.md.
@@ -46,7 +49,7 @@ constexpr double kRandomOrderWeight = 16;
 constexpr ptrdiff_t kMinPredecessorCount = 2;
 constexpr ptrdiff_t kPredecessorDivisor = 2;
 constexpr double kRepeatedQueryCost = 4;
-constexpr Duration kDurationNoise = 10ms;
+const Duration kDurationNoise = static_cast<int>(tune("NOISE", 10)) * 1ms;
 
 // A call is overdue after this many mean transfer durations, and the minimum.
 constexpr int kOverdueFactor = 3;
@@ -55,7 +58,7 @@ constexpr Duration kInitialOverdueDelay = 450ms;
 // A peer is slow if it takes this many times as long as this client, plus the margin.
 constexpr int kSlowFactor = 3;
 constexpr Duration kSlowMargin = 25ms;
-constexpr uint64_t kMaxLagBytes = 24 * kMiB;
+const uint64_t kMaxLagBytes = static_cast<uint64_t>(tune("LAG", 24)) * kMiB;
 constexpr Duration kSlowUploadLifetime = 2s;
 constexpr Duration kProbeInterval = 100ms;
 
@@ -298,7 +301,7 @@ const Address* SwarmScheduler::select_holder(const Read& read) {
   for (const Address& address : read.sources) {
     if (!read.holders.contains(address) || read.failed_sources.contains(address)) continue;
     const Peer* const peer = peers_.find_peer(address);
-    if (!is_connected(peer) || peer->transfer_count + 1 > peer->window ||
+    if (!is_connected(peer) || peer->transfer_count + 1 > std::max(kMinPeerWindow, peer->window) ||
         loop_.get_time() < peer->penalty_end_time) {
       continue;
     }

@@ -7,6 +7,8 @@
 namespace capfs {
 namespace {
 
+double tune(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
+
 // In units of ClientOptions::min_peer_chunk_bytes.
 constexpr uint64_t kMinSwarmFileSize = 8;
 constexpr uint64_t kMaxUnscheduledFileSize = 32;
@@ -16,6 +18,10 @@ constexpr double kMinScannedFraction = 0.25;
 
 // Beyond its own window, a member fetches this far for its peers. One that trails by more refuses.
 constexpr uint64_t kMaxRelayDistance = 16 * kMiB;
+// A chunk passes one level of members for each doubling of its holders. In a large swarm that takes
+// longer than the read-ahead lasts, so lower ranks start earlier. See journal/early-fetches.md.
+const double kLeadBytesPerLevel = tune("LEAD", 8) * kMiB;
+constexpr uint64_t kMaxLeadBytes = 96 * kMiB;
 // What the levels of a swarm add to a read, as the data that a link transfers in that time.
 constexpr double kSwarmDelayBytes = 6 * kMiB;
 // Among members that also fetch a large file, the levels take at least this many times as long.
@@ -93,9 +99,15 @@ SwarmTable::Membership SwarmTable::track_fetch(const std::shared_ptr<FileSwarm>&
   return {PeerRoute(swarm->plan, swarm->id, offset), {swarm.get(), end_fetch}};
 }
 
+uint64_t SwarmTable::FileSwarm::compute_lead_bytes(uint64_t offset) const {
+  if (!plan->is_large_file || plan->member_count <= plan->server_reader_count) return 0;
+  const double level_count = PeerRoute(plan, id, offset).estimate_later_levels();
+  return std::min(max_lead_bytes, static_cast<uint64_t>(level_count * kLeadBytesPerLevel));
+}
+
 // The second condition bounds what a reader wastes if it stops early.
 bool SwarmTable::FileSwarm::can_fetch_ahead(const CachedInode& inode, uint64_t offset) const {
-  return offset < std::max(requested_offset, inode.reads.scan_offset) + kMaxRelayDistance &&
+  return offset < std::max(requested_offset, inode.reads.scan_offset) + kMaxRelayDistance + compute_lead_bytes(offset) &&
          relayed_bytes < inode.reads.scanned_bytes && has_asked_tracker;
 }
 
@@ -106,7 +118,9 @@ Result<SwarmTable::Membership> SwarmTable::find_relay_route(const CachedInode& i
       !swarm->can_fetch_ahead(inode, extent.offset())) {
     return make_error(ErrorCode::kNotFound, "inode_id={} is not being relayed", inode.id);
   }
-  swarm->relayed_bytes += extent.chunk().size();
+  if (extent.offset() >= swarm->requested_offset + swarm->compute_lead_bytes(extent.offset())) {
+    swarm->relayed_bytes += extent.chunk().size();
+  }
   return track_fetch(swarm, extent.offset());
 }
 
@@ -115,6 +129,20 @@ bool SwarmTable::should_defer_relay(const CachedInode& inode, const proto::Exten
   return swarm && !swarm->can_fetch_ahead(inode, extent.offset()) &&
          extent.offset() >= swarm->requested_offset &&
          extent.offset() < swarm->requested_offset + options_.read_ahead_bytes;
+}
+
+std::vector<uint64_t> SwarmTable::list_early_offsets(const CachedInode& inode) const {
+  std::vector<uint64_t> offsets;
+  const auto swarm = find_file_swarm(inode);
+  if (!swarm) return offsets;
+  const uint64_t begin = divide_rounding_up(swarm->requested_offset, kSegmentSize) * kSegmentSize;
+  // The lead grows with the position, so that the data servers supply the first chunks first.
+  const uint64_t end = std::min(inode.get_content_attributes().size(),
+                                begin + std::min(begin, swarm->max_lead_bytes));
+  for (uint64_t offset = begin; offset < end; offset += kSegmentSize) {
+    if (offset < begin + swarm->compute_lead_bytes(offset)) offsets.push_back(offset);
+  }
+  return offsets;
 }
 
 bool SwarmTable::is_relay(const CachedInode& inode, uint64_t offset) const {
@@ -204,6 +232,10 @@ std::shared_ptr<SwarmTable::FileSwarm> SwarmTable::join_file_swarm(const CachedI
   }
   if (file_swarms_.size() >= kMaxFileSwarmCount) return nullptr;
   auto swarm = std::make_shared<FileSwarm>(swarm_id, make_plan(), Condition(loop_));
+  // A chunk must stay in memory until this client and its peers have read it.
+  const uint64_t max_unread_bytes = options_.memory_cache_bytes / 2;
+  swarm->max_lead_bytes = std::min(
+      kMaxLeadBytes, max_unread_bytes - std::min(max_unread_bytes, options_.read_ahead_bytes));
   file_swarms_.emplace(swarm_id, swarm);
   tasks_.spawn(renew_membership(swarm, inode.get_content_attributes().size()));
   return swarm;

@@ -39,6 +39,9 @@ class SwarmTable {
   Result<Membership> find_relay_route(const CachedInode& inode, const proto::Extent& extent);
   // True if find_relay_route() would fail only because this client's read is a little behind.
   bool should_defer_relay(const CachedInode& inode, const proto::Extent& extent) const;
+  // Returns the segments beyond this client's read-ahead that many members get through it. The
+  // caller should fetch them now, as for a peer.
+  std::vector<uint64_t> list_early_offsets(const CachedInode& inode) const;
   // True if other members are likely to ask this client for the chunk at `offset`.
   bool is_relay(const CachedInode& inode, uint64_t offset) const;
   // Returns nullopt unless this client is scanning the file.
@@ -50,6 +53,8 @@ class SwarmTable {
 
  private:
   struct FileSwarm {
+    // Returns how far beyond its read-ahead this client fetches the segment at `offset`.
+    uint64_t compute_lead_bytes(uint64_t offset) const;
     bool can_fetch_ahead(const CachedInode& inode, uint64_t offset) const;
 
     uint64_t id = 0;
@@ -60,8 +65,9 @@ class SwarmTable {
     TimePoint last_fetch_time;
     uint64_t requested_offset = 0;  // The end of the furthest fetch.
     std::multiset<uint64_t> pending_offsets;
-    uint64_t relayed_bytes = 0;            // Fetched because a peer asked first.
+    uint64_t relayed_bytes = 0;            // Fetched beyond the lead, because a peer asked.
     std::deque<uint64_t> fetched_offsets;  // The latest ones.
+    uint64_t max_lead_bytes = 0;
   };
 
   std::shared_ptr<SwarmPlan> make_plan() const { return std::make_shared<SwarmPlan>(own_member_); }

@@ -142,6 +142,22 @@ Task<Result<ChunkSlice>> ChunkFetcher::fetch_for_peer(FillToken token, proto::Ex
   co_return *transfer->result;
 }
 
+std::vector<uint64_t> ChunkFetcher::list_early_offsets(const CachedInode& inode) const {
+  return peers_ == nullptr ? std::vector<uint64_t>() : peers_->swarms->list_early_offsets(inode);
+}
+
+void ChunkFetcher::start_relay(FillToken token, proto::Extent extent) {
+  const Result<Digest> digest = parse_digest(extent.chunk().digest());
+  const BlockRange blocks = get_extent_blocks(extent);
+  // Peers exchange only whole chunks.
+  if (!digest || blocks.get_byte_count(extent.chunk().size()) != extent.chunk().size() ||
+      is_cached(extent) || find_transfer(*digest, blocks)) {
+    return;
+  }
+  start_transfer({std::move(token), std::move(extent), *digest, blocks, Condition(loop_)},
+                 FetchPurpose::kRelay);
+}
+
 std::shared_ptr<ChunkFetcher::Transfer> ChunkFetcher::find_transfer(const Digest& digest,
                                                                     BlockRange blocks) const {
   for (auto [next, end] = transfers_.equal_range(digest); next != end; ++next) {

@@ -38,6 +38,10 @@ class ChunkFetcher {
   // fetch_extent(). Fails with kTimeout if the fetch, which continues, outlasts `deadline`.
   Task<Result<ChunkSlice>> fetch_for_peer(FillToken token, proto::Extent extent, BlockRange blocks,
                                           FetchRank requester_rank, TimePoint deadline);
+  // See SwarmTable::list_early_offsets().
+  std::vector<uint64_t> list_early_offsets(const CachedInode& inode) const;
+  // Starts to fetch the chunk of `extent` for this client's swarm, unless it is cached.
+  void start_relay(FillToken token, proto::Extent extent);
   bool is_cached(const proto::Extent& extent) const { return capfs::is_cached(cache_, extent); }
   // True if peers are likely to ask for the chunk of `extent`, which should then stay in memory.
   bool is_relayed(const CachedInode& inode, const proto::Extent& extent) const {

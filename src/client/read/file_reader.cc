@@ -186,6 +186,23 @@ void FileReader::read_ahead(const FillToken& token, OpenFile& file, uint64_t off
     if (!permit) return;
     stream.fetched_offset = range_end;
     tasks_.spawn(prefetch_range(token, begin, range_end, std::move(permit)));
+    start_early_fetches(token);
+  }
+}
+
+void FileReader::start_early_fetches(const FillToken& token) {
+  for (const uint64_t offset : chunks_.list_early_offsets(token.get_inode())) {
+    tasks_.spawn(fetch_early_segment(token, offset));
+  }
+}
+
+Task<> FileReader::fetch_early_segment(FillToken token, uint64_t offset) {
+  const CachedInode& inode = token.get_inode();
+  const uint64_t end = offset + kSegmentSize;
+  Result<std::vector<proto::Extent>> extents = inode.stage.extents.find_extents(offset, end);
+  if (!has_bits(inode.held_bits, kStage)) extents = co_await metadata_.find_extents(token, offset, end);
+  if (extents && extents->size() == 1 && !token.is_stale()) {
+    chunks_.start_relay(std::move(token), std::move(extents->front()));
   }
 }
 

@@ -24,6 +24,9 @@ class FileReader {
                                    ByteMap* output, FetchPurpose purpose = FetchPurpose::kDemand);
   // Fetches `extents`, which are in one segment, into the cache.
   Task<Result<void>> prefetch_extents(FillToken token, std::vector<proto::Extent> extents);
+  // Starts the fetches beyond the read-ahead that the other members of the file's swarm wait for.
+  // Call when the read-ahead advances.
+  void start_early_fetches(const FillToken& token);
 
   // Records a read of `file`, and prefetches beyond it if the reads are sequential. A long
   // sequence also releases the memory behind it, so that it reuses a few buffers.
@@ -35,6 +38,7 @@ class FileReader {
   Task<Result<ByteMap>> read_snapshot(FillToken token, uint64_t begin, uint64_t end,
                                       ReadState::ActiveRead* active_read);
   Task<> prefetch_range(FillToken token, uint64_t begin, uint64_t end, Semaphore::Permit permit);
+  Task<> fetch_early_segment(FillToken token, uint64_t offset);
   Task<> release_range(FillToken token, uint64_t begin, uint64_t end);
 
   EventLoop& loop_;

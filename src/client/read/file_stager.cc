@@ -152,6 +152,7 @@ Task<> FileStager::run_stage(std::shared_ptr<Stage> stage) {
     for (const proto::Extent& extent : extents)
       segment.unread_marks.push_back(mark_as_unread(cache_, extent));
     tasks_.spawn(fetch_segment(stage, *offset, std::move(extents), std::move(permit)));
+    reader_.start_early_fetches(token);
   }
   const auto entry = stages_.find(inode.id);
   if (entry == stages_.end() || entry->second != stage) co_return;
