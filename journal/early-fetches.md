@@ -82,3 +82,5 @@ Their rate is now 84 to 98% after the start. The start still costs about 0.2 s, 
 | 9c9a912 | | 1.49 | 1.14 |
 | The first version of the lead alone | 1.28 | 1.48 | 1.20 |
 | **All changes** | 1.17 | **1.21** | 1.05 |
+
+The traces and the sweeps of constants are commit 6cd5617.

@@ -54,7 +54,7 @@ The writer's upload and the readers' downloads can overlap, so dirty bytes add n
 
 ## The missing 18%
 
-1 GB, nearly all dirty, at 300 Mbit/s on new mounts. The limit is 27.9 s.
+1 GB, nearly all dirty, at 300 Mbit/s on new mounts. The limit is 27.9 s. The variants from the sixth row on are commit 3fae7d5.
 
 | Variant | Median, s | p99 | Last |
 |---|--:|--:|--:|

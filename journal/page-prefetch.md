@@ -85,3 +85,5 @@ The first four alone are about 2.4 CPU-s/GB, the whole target. Nothing was chang
 
 The target of 3.5 times the local duration allows `tar` 34 µs per call, `mkfs.ext4` 23 and `mkfs.erofs` 18. Only a shared core comes near the last two, and the daemon would have to change the caller's affinity.
 Polling and empty reads are about half of the request thread's samples. On a saturated machine it was slower than sleeping: 34 to 41 µs against 23 to 40. FUSE over io_uring is disabled on the test machine (`enable_uring=N`), and was not tried.
+
+The code of the attempts that were not kept is commit 29d51c2.
