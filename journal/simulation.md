@@ -98,3 +98,14 @@ writes already reached the requested size, so an eviction took back an extension
 Each new rule has a planted violation in `CheckerTest`. Two faults were also planted in the client, in one build, for seeds 1 to 600. A
 descriptor that ignores the loss of its lock was reported in 22 seeds. A hole that stays out of the client's own extent map was reported as that
 hole's old bytes in 42.
+
+## Runs of many seeds
+
+| Command | Commit | Machines | Time | Result |
+|---|---|---|---|---|
+| `--seeds A..B --jobs 8`, covering 1 to 100,000 | 91e62ed | 20 with 8 cores | 111 s; 14,213 CPU-seconds | All passed |
+| The same with `--shards 3` | 91e62ed | 20 with 8 cores | 134 s; 16,285 CPU-seconds | All passed |
+| `--seeds 503001..505000 --jobs 10`, with ASan (without `detect_stack_use_after_return`) and UBSan | 0d79313 | 1 with 32 shared cores | 346 s; 3,399 CPU-seconds | All passed |
+
+The release check of 0.5.0 first ran seeds 2,000,001 to 2,010,000 at 97ef87c. With one shard, two failed ([KB535](bugs/kb535-hole-removes-part-of-a-write.md) and [KB540](bugs/kb540-readers-skip-replaced-spare.md));
+with three shards, and with `--reconfigure`, all passed. With the first fix, 600 seeds of each of the five special ranges passed. [The manual](../docs/testing.md#results) has the run after both.
