@@ -2,47 +2,67 @@
 
 ## Targets
 
-[The runs](speed-of-0.5.0.md) are of 572965f against ca5b182, on an idle machine. Only bold figures meet their target.
+[The runs](speed-of-0.5.0.md) are of bbc365a on an idle machine, as medians of three. Three small fixes followed that commit. Only bold figures meet their target.
+A star marks figures of ca5b182 from an earlier series, which did not alternate with these.
 
 | Figure | ca5b182 | Latest | Target | Profile and attempts |
 |---|--:|--:|--:|---|
-| `small_ms` | 123 | 63 | 50 | [Small handoffs](small-handoffs.md) |
-| `loaded_small_ms`; maximum | 512; 800 | 260; 426 | 100; 200 | [Link window](link-window.md) |
-| `medium_ratio`; `dirty_ratio` | 2.68; 1.31 | 2.32; 1.26 | 2.2; 1.1 | No profile |
-| `renamed_ratio`; `paced_ratio` | 2.04; 1.20 | 1.17; 0.26 | 1.1; 0.1 | [Subscriptions](subscriptions.md) |
-| `racks_ratio`; `copies_per_rack` | 2.29; 3.62 | 1.25; **1.04** | 1.2; 1.2 | No profile |
-| `slow_nodes_ratio`; `paused_nodes_ratio` | 1.41; 1.31 | 1.45; 1.29 | 1.25 | No gain. A profile is in e4bda29 |
-| 3,000 simulated readers | | 1.49 at 9c9a912 | 1.3 | Cause unknown |
-| Rename at 2 ms of 4 KB; 1 MB; 10 MB, in ms | 25; 82; 116 | **14**; 62; 99 | 15; 25; 50 | TCP slow start; BBR slowed swarms |
-| Mounted image, one reader, in s | 15.3 | 4.19 | 4 | [Image prefetch](image-prefetch.md). 24 readers took 1.7 times as long until 33978b5, which has only two local runs |
-| `tar -x`; `fsck.erofs`, over local | 4.6; 20 | **1.16; 1.87** | 1.5; 3 | |
-| `tar -c`; `mkfs.ext4`; `mkfs.erofs` | 5.3; 7.4; 6.7 | 4.4; 7.5; 8.0 | 3.5 | [Spooled writes](spooled-writes.md): two wake-ups for each call |
-| The same, write-once | | 5.7; 6.1; 6.9 | 1.7 | 1.16; 1.26; 1.46 only with `--spooled-programs` |
-| CPU-s/GB of writer; servers; reader | 5.4; 4.8; 2.5 | 4.0; 4.1; 2.1 | 3.5; 2.4; 1.7 | [Cycles per byte](cycles-per-byte.md) |
-| fsbench over the best peer: handoff; synced write; cold; warm | 1.92; 1.94; 1.50; 0.34 | 1.84; 1.82; 1.25; 0.31 | 2; 2; 2.2; 1 | **Worse**, without a profile |
-| No tool slower than at ca5b182 | | Missed | | The `dd` writer and reader, the `random` writer and the `qcow2` reader |
+| `small_ms` | 125 | 65 | 50 | [Small handoffs](small-handoffs.md) |
+| `loaded_small_ms`; maximum | 595; 775 | 199; 237 | 100; 200 | [Beside a swarm](small-files-beside-a-swarm.md) |
+| `medium_ratio`; `dirty_ratio` | 2.70; 1.30 | 2.28; 1.25 | 2.2; 1.1 | [Large handoffs](large-handoff-profile.md): the application reads only after the grant |
+| `renamed_ratio`; `paced_ratio` | 1.98; 1.21 | 1.18; 0.34 | 1.1; 0.1 | The same. `paced_ratio` was 0.26 at 572965f |
+| `racks_ratio`; `copies_per_rack` | 2.07; 3.39 | 1.27; **1.03** | 1.2; 1.2 | The same |
+| `slow_nodes_ratio`; `paused_nodes_ratio` | 2.43; 1.58 | 1.31; 1.27 | 1.25 | The same |
+| 3,000 simulated readers, one seed | | **1.21** | 1.3 | [Early fetches](early-fetches.md) |
+| Rename at 2 ms of 4 KB; 1 MB; 10 MB, in ms | 25; 82; 116* | **14.2**; 64; 104 | 15; 25; 50 | 10 MB has no trace |
+| Mounted image, one reader, in s | 15.3* | 4.86 | 4 | [Image prefetch](image-prefetch.md). It was 4.19 at 572965f |
+| `tar -x`; `fsck.erofs`, over local | 4.6; 20* | **1.06; 1.19** | 1.5; 3 | |
+| `tar -c`; `mkfs.ext4`; `mkfs.erofs` | 5.3; 7.4; 6.7* | 4.5; 5.8; 6.6 | 3.5 | [Spooled writes](spooled-writes.md), [page prefetch](page-prefetch.md) |
+| The same, write-once | | 5.7; 6.1; 6.9 at 572965f | 1.7 | 1.22; 1.26; 1.20 only with `--spooled-programs` |
+| CPU-s/GB of writer; servers; reader | 5.4; 4.8; 2.5* | 4.2; 4.2; 2.9 | 3.5; 2.4; 1.7 | [Cycles per byte](cycles-per-byte.md). The reader is **worse** |
+| fsbench over the best peer: handoff; synced write; cold; warm | 1.24; 1.42; 1.20; 0.36 | 1.33; 1.46; **2.76; 1.23** | 2; 2; 2.2; 1 | [Page prefetch](page-prefetch.md). The handoff's CPU time rose from 58 to 65 s |
+| No tool slower than at ca5b182 | | Missed | | The `dd` writer |
+| 20,000 cold opens/s: server cores; p99 in ms; client cores | 17.7; 69; 8.9* | **4.7; 5.3**; 10.0 | 5; 10; 4.5 | [Unlogged grants](unlogged-grants.md). The worst run missed all three |
 
-These are from a loaded machine, mostly single runs:
+On [500 machines](full-size-handoff.md), with 483 readers and one run each:
+
+| p99 | ca5b182 | Latest | Target |
+|---|--:|--:|--:|
+| 1 MB; 100 MB, in s | 1.39; 2.82 | 0.43; 2.09 | 0.3; 1.6 |
+| 4 GB, in s; over the limit | 53.2 | 56.0; 1.61 | 1.1 |
+| The three beside 60,000 opens/s | | 1.69 s; 4.13 s; 2.53 | 0.6; 3.2; 2.2 |
+| Mounted image, in s | 9.2 | 11.3 | 10 |
+| 2,898 clients for 10 minutes with power losses | | The rate held with no lapse; p99 1.2 s, maximum 12.5 s | Also 25 GB/s, which was not shown |
+
+These are single runs on a loaded machine:
 
 | Figure | Latest | Target |
 |---|---|---|
 | Cached 4 KiB reads per second at depth 32 | **260,000**; 19,000 to 34,000 with `O_DIRECT` | 50,000 |
 | Rebuilt over cold at 1 Gbit/s: CPU time; cache writes | 0.96; **0.05** | 0.8; 0.2 |
 | Clone of 4 GiB, in s | **0.21**; 0.27 to 0.35 between shards | 0.3 |
-| `.ci/run`, in minutes | 18.4 at c900498; 18.6 at 33978b5, with a partly warm cache and no other load | 25 cold, 15 warm |
+| `capfs remove`, in s; files purged per second | **0.06 to 0.10**; 14,100 | 0.1; 20,000 |
+| A takeover's pause, in s | **0.4**; 0.9 to 2.0 with 30,000 files | 1 |
 
-Scale, Jobs survive, Space and undo, and the release check have nothing on main.
+## Not built
 
-## In the history, not applied
+| Area | Missing |
+|---|---|
+| Foundation | ID-mapped mounts (KB342). `.ci/run` misses its times. `SizeSynchronizer` and `client.cc` are not split, and the capability state of `CachedInode` is public |
+| Scale | One log writer and message batch for each server; small-file jobs (`ci_jobs.py` was not run); the hot directory; `fsck` within 1 GB; placement groups for repairs; automatic rebalancing; several disks; 10 million chunks; 10,000 clients |
+| Jobs survive | Rolling upgrades, and writers that survive a partition. Restarts and takeovers have no Spin model, did not reach 1,000 under the recorder, and have not run under systemd |
+| Space and undo | Built. The trash, use reports and backups are not in the seeded workload. S3 was tested only with SeaweedFS over HTTP, and that test skips unless `CAPFS_TEST_SEAWEEDFS` is set. `expire` was not timed, and no test kills it |
 
-Each range has its own journal entry and passed its own tests, but had no sanitizer or whole CI run. Apply one with `git cherry-pick RANGE`.
+## Release check
 
-| Range | Content | Before it is applied |
-|---|---|---|
-| `0a4b0d2..182a911` | A crashed daemon is replaced within 1 s (`--restart`); fixes **KB465**, a hang after `SIGABRT` that main still has | Review the checker's new fault. It lacks a simulator model, removed open files, and `--takeover` |
-| `f530da4..b89bc0c` | A dead holder delays a write by 0.25 s instead of 10; writes follow free space; a replacement delay; a resumable scrub | It also changes the watchdog. Tests that kill a daemon no longer reach an eviction |
-| `3a9489e..4961250` | `loaded_small_ms` 208 to 165 with 12 readers; fixes KB475, a wait for handshakes | Measure the extra `ioctl` for each socket write |
-| `0a4b0d2..e4bda29` | A hedged write no longer penalizes its primary | Faster in the simulator, slower on a loaded machine: compare on an idle one |
+| Item | Result |
+|---|---|
+| Independent record | See [the run](release-check-0.5.0.md). Its checker was corrected after violations that it judged to be its own faults |
+| 10,000 new seeds | Passed with one shard and with three. **Three failed with `--reconfigure`** (KB537, KB538) |
+| `scripts/test-kernels.sh` at fd5016d | 52 passed and 7 timed out, beside other load. `revoke_misses_waiting_write_back` failed on 7.3 after its guest missed a lease deadline. It and one of the timeouts passed on a quieter machine |
+| Fixtures | 0.1.0 to 0.5.0 open whole. That of 0.5.0 has a trash entry that expires in 2037, and no backup with data |
+| Performance page | Rewritten. fsbench and the other systems' scripts are not in the repository |
+| The README's commands | Both ran on a clean clone |
 
 ## Open bugs
 
@@ -50,30 +70,31 @@ Each range has its own journal entry and passed its own tests, but had no saniti
 
 | Bugs | State |
 |---|---|
-| KB45, KB1, KB310 | Exact or `EIO` only with tracepoints. After a transfer of over 0.1 s, KB45 can briefly show old bytes; no test isolates that |
-| KB222, KB193, KB3, KB4 | Closed for write-once files only. Nothing was tried for KB222's `SIGBUS` |
-| KB381, KB5, KB375, KB17, KB18, KB331, KB345 | Narrowed. KB381, KB5, KB1 and KB345 have no expected-failure test |
-| KB465, KB475 | Fixed only in the unapplied ranges. Neither these nor KB441 have an expected-failure test on main |
-| KB387, KB395, KB11, KB342, KB343 | No fix was built. KB395 is a regression. `FUSE_ALLOW_IDMAP` removes the user ID from most requests |
-| KB390 | One change, whose effect is unproven. It has not failed since |
-| [KB441](bugs/kb441-checker-rejects-paged-listing.md) | Simulator seed 1625 fails, by its trace through a fault of the checker |
+| KB45, KB1, KB310 | Exact or `EIO` only with tracepoints. After a transfer of over 0.1 s, KB45 can briefly show old bytes |
+| KB222, KB193, KB3, KB4 | Closed for write-once files only |
+| KB381, KB5, KB375, KB17, KB18, KB331, KB345, KB481 | Narrowed |
+| KB387, KB480, KB11, KB343 | No exact fix was found |
+| KB537, KB538, KB539, KB541 | Found during the release check, and not fixed. KB538's cause is unknown |
+| KB484 | A data server stayed `recovering` once, on a test disk that had lost synced data. Twelve attempts did not repeat it |
+| KB381, KB5, KB1, KB345, KB481, KB537 to KB539, KB541 | No expected-failure test |
 
 ## Noticed
 
-- **`--spooled-programs` is off by default, because it weakens promises:** `msync` saves nothing, and a synced file needs `capfs recover` if its client dies before the close. The spool is in neither the seeded workloads nor Spin.
-- Data servers check a CRC of the encoded bytes, so they no longer refuse a writer that damages bytes before it encodes them. Its readers get `EIO`.
-- No independent test has covered clones, the rack scheduler, scattered writes, or the fixes of KB385 to KB440. Scattered writes have no mutation, and KB335 no Spin model.
-- Changed tests without a second reader: the namespace invariant and content checker for clones, the hedge count of `PeerWaitsOnlyForAFetchOfALowerRank`, and the seed range of `SeedsReachTheRareEvents`. `SlowReadersDoNotSetTheRateOfTheOthers` lost its case without racks, which d5f1ab8 restores.
-- `SeedsReachTheRareEvents` now takes 190 s. If a change moves its rarest event past seed 1625, it fails on KB441.
-- `ClusterCheckTest` runs twice as long as at 82861be, so its limit on failed operations is weaker; 75% of successes would restore it. Its count of reads through an earlier descriptor fell from about 50 to about 20, unexplained.
-- `scripts/test-kernels.sh` has run only in part since the page cache changed: 12 tests passed, and `read_into_mapping_loses_data` timed out. It has not run on the spool.
-- Some tests fail on a very slow machine: `full_disk_discards_metadata_replicas` (no snapshot succeeds at a load of 150), `directory_listings_exceed_memory_limit` and `DescriptorLimitTest`. Other mounts beside the tests exhaust the fanotify groups, as do the daemons that a terminated test runner leaves.
-- If a creator dies after a partial `fsync`, a write-once file is sealed with that prefix, without an error. A reader may take it for the whole artifact.
+- `--spooled-programs` is off by default, because `msync` then saves nothing, and a synced file needs `capfs recover` if its client dies. It also turns restarts and takeovers off.
+- Quotas are enforced by the mounts. Mapped and spooled writes count, but are never refused. In the simulator's quota seeds, the checker accepts any `EDQUOT`.
+- If a worker dies together with a leader, a change in a directory whose listing it cached waits for a lease. 0.4.0's default did not.
+- After KB540's fix, a copyset with two unfilled spares can be unwritable for the replacement delay.
+- Under the farm's load, a backlog grew for 30 s, and seven leaders changed without a fault. Both are unexplained; those servers were losing half their cores to their hosts.
+- Data servers check a CRC of the encoded bytes, so a writer that damages bytes before it encodes them gives its readers `EIO`.
+- If a creator dies after a partial `fsync` and is not restarted, a write-once file is sealed with that prefix, without an error.
+- `HiddenCallerTest.CopyFindsNoOldEndOfFileWhileAnotherThreadUpdatesTheSize` hung once while its binaries were being linked. The cause is unconfirmed.
+- At loads of 200 and more, `directory_listings_exceed_memory_limit` and `fallocate_of_set_id_file_gets_eperm` timed out, and `deferred_handshakes_evict_clients`, which needs the machine to itself, evicted clients.
+- Changed tests: `InstallTest` and four bulk-reader tests no longer use the default options. ThreadSanitizer now tolerates threads after a fork, and does not check `capfs-closer`. `ClusterCheckTest`'s limit on failed operations is still weaker than at 82861be.
+  Nobody has reviewed the limits of `DepthOfTheSwarmMayExceedTheReadAhead` and `ShortTransferTest`, which were set from their first results.
 
 ## Next steps
 
-1. Apply the four ranges one at a time, each with a whole `.ci/run`. Fix KB441 first. Have clones and the swarm tested independently.
-2. Find why fsbench and `dd` are slower. The likely cause is that an unknown program's first large file goes through the page cache.
-3. Slow start for 1 MB at 2 ms, the data servers' full egress links beside a swarm, and the 3,000 simulated readers.
-4. Scale's metadata targets, `--takeover` and rolling upgrades, then Space and undo, and the release check.
-5. ID-mapped mounts. Split `SizeSynchronizer` and `client.cc`, and make the capability state of `CachedInode` private.
+1. Trace KB538, and fix KB537, KB541 and KB539.
+2. Let an application read committed chunks during the flush. That is most of what `dirty_ratio` and the rack and slow-node figures miss.
+3. On many machines: the last readers, the mounted image, the 0.13 s of `open()` for 1 MB, and a leader that is slow but alive. Try the servers' full share, which 0b20ae1 halved without a run there.
+4. Writers that survive a partition, rolling upgrades, placement groups, and jobs on small files.
