@@ -57,7 +57,7 @@ These are single runs on a loaded machine:
 
 | Item | Result |
 |---|---|
-| Independent record | See [the run](release-check-0.5.0.md). Its checker was corrected after violations that it judged to be its own faults |
+| Independent record | [30 minutes of fd5016d](release-check-0.5.0.md): 912,914 operations, 693 faults, no wrong byte, and one `EPERM` after a takeover. The checker was corrected after the run before; its earlier rules reported 2,586 violations, nearly all on one refused mount |
 | 10,000 new seeds | Passed with one shard and with three. **Three failed with `--reconfigure`** (KB537, KB538) |
 | `scripts/test-kernels.sh` at fd5016d | 52 passed and 7 timed out, beside other load. `revoke_misses_waiting_write_back` failed on 7.3 after its guest missed a lease deadline. It and one of the timeouts passed on a quieter machine |
 | Fixtures | 0.1.0 to 0.5.0 open whole. That of 0.5.0 has a trash entry that expires in 2037, and no backup with data |
@@ -75,13 +75,14 @@ These are single runs on a loaded machine:
 | KB381, KB5, KB375, KB17, KB18, KB331, KB345, KB481 | Narrowed |
 | KB387, KB480, KB11, KB343 | No exact fix was found |
 | KB537, KB538, KB539, KB541 | Found during the release check, and not fixed. KB538's cause is unknown |
-| KB484 | A data server stayed `recovering` once, on a test disk that had lost synced data. Twelve attempts did not repeat it |
-| KB381, KB5, KB1, KB345, KB481, KB537 to KB539, KB541 | No expected-failure test |
+| KB484 | A data server stayed `recovering` once, on a test disk that had lost synced data. 17 attempts did not repeat it |
+| KB485 | In about 4 of 10 deaths under load, `capfs-closer` finds the cache directory locked, so other clients still wait for the lease. It only reads, so it may not need that lock |
+| KB381, KB5, KB1, KB345, KB481, KB484, KB485, KB537 to KB539, KB541 | No expected-failure test |
 
 ## Noticed
 
 - `--spooled-programs` is off by default, because `msync` then saves nothing, and a synced file needs `capfs recover` if its client dies. It also turns restarts and takeovers off.
-- Quotas are enforced by the mounts. Mapped and spooled writes count, but are never refused. In the simulator's quota seeds, the checker accepts any `EDQUOT`.
+- Quotas are enforced by the mounts. Mapped and spooled writes count, but are never refused. In the simulator's quota seeds, the checker accepts any `EDQUOT`; it also accepts any refused copy.
 - If a worker dies together with a leader, a change in a directory whose listing it cached waits for a lease. 0.4.0's default did not.
 - After KB540's fix, a copyset with two unfilled spares can be unwritable for the replacement delay.
 - Under the farm's load, a backlog grew for 30 s, and seven leaders changed without a fault. Both are unexplained; those servers were losing half their cores to their hosts.
@@ -89,12 +90,12 @@ These are single runs on a loaded machine:
 - If a creator dies after a partial `fsync` and is not restarted, a write-once file is sealed with that prefix, without an error.
 - `HiddenCallerTest.CopyFindsNoOldEndOfFileWhileAnotherThreadUpdatesTheSize` hung once while its binaries were being linked. The cause is unconfirmed.
 - At loads of 200 and more, `directory_listings_exceed_memory_limit` and `fallocate_of_set_id_file_gets_eperm` timed out, and `deferred_handshakes_evict_clients`, which needs the machine to itself, evicted clients.
-- Changed tests: `InstallTest` and four bulk-reader tests no longer use the default options. ThreadSanitizer now tolerates threads after a fork, and does not check `capfs-closer`. `ClusterCheckTest`'s limit on failed operations is still weaker than at 82861be.
+- Changed tests: `InstallTest` and four bulk-reader tests no longer use the default options. ThreadSanitizer now tolerates threads after a fork, and does not check `capfs-closer`. The wider seed range of `SeedsReachTheRareEvents` would hide an event that becomes four times rarer, and KB481's script waits out its race. `ClusterCheckTest`'s limit on failed operations is still weaker than at 82861be.
   Nobody has reviewed the limits of `DepthOfTheSwarmMayExceedTheReadAhead` and `ShortTransferTest`, which were set from their first results.
 
 ## Next steps
 
-1. Trace KB538, and fix KB537, KB541 and KB539.
+1. Trace KB538, and fix KB485, KB537, KB541 and KB539.
 2. Let an application read committed chunks during the flush. That is most of what `dirty_ratio` and the rack and slow-node figures miss.
 3. On many machines: the last readers, the mounted image, the 0.13 s of `open()` for 1 MB, and a leader that is slow but alive. Try the servers' full share, which 0b20ae1 halved without a run there.
 4. Writers that survive a partition, rolling upgrades, placement groups, and jobs on small files.
