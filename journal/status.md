@@ -90,6 +90,7 @@ These are single runs on a loaded machine:
 - If a creator dies after a partial `fsync` and is not restarted, a write-once file is sealed with that prefix, without an error.
 - `HiddenCallerTest.CopyFindsNoOldEndOfFileWhileAnotherThreadUpdatesTheSize` hung once while its binaries were being linked. The cause is unconfirmed.
 - At loads of 200 and more, `directory_listings_exceed_memory_limit` and `fallocate_of_set_id_file_gets_eperm` timed out, and `deferred_handshakes_evict_clients`, which needs the machine to itself, evicted clients.
+- `WatchdogAndLeaseRenewalHaveHigherPriorityThanJobs` failed once. By the code, it sampled a new thread that still had its creator's name. It now waits until that name is unique; nobody has reviewed this.
 - Changed tests: `InstallTest` and four bulk-reader tests no longer use the default options. ThreadSanitizer now tolerates threads after a fork, and does not check `capfs-closer`. The wider seed range of `SeedsReachTheRareEvents` would hide an event that becomes four times rarer, and KB481's script waits out its race. `ClusterCheckTest`'s limit on failed operations is still weaker than at 82861be.
   Nobody has reviewed the limits of `DepthOfTheSwarmMayExceedTheReadAhead` and `ShortTransferTest`, which were set from their first results.
 

@@ -362,14 +362,19 @@ TEST_F(WatchdogTest, WatchdogAndLeaseRenewalHaveHigherPriorityThanJobs) {
   const pid_t daemon_id = cluster.get_process_id("client-0").value();
   const auto get_niceness = [](pid_t id) { return getpriority(PRIO_PROCESS, id); };
   EXPECT_EQ(get_niceness(find_watchdog().value().get_id()), PRIO_MIN);
-  std::map<std::string, int> nicenesses;
-  for (const auto& thread :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", daemon_id))) {
-    nicenesses[read_whole_file(thread.path() / "comm").value_or("")] =
-        get_niceness(std::stoi(thread.path().filename()));
-  }
-  EXPECT_EQ(nicenesses.at("client\n"), std::max(get_niceness(daemon_id) - 10, PRIO_MIN));
-  EXPECT_EQ(nicenesses.at("fuse-request\n"), get_niceness(daemon_id));
+  std::multimap<std::string, int> nicenesses;
+  // A new thread has the name of its creator until it has set its own.
+  ASSERT_TRUE(wait_until([&] {
+    nicenesses.clear();
+    for (const auto& thread :
+         std::filesystem::directory_iterator(fmt::format("/proc/{}/task", daemon_id))) {
+      nicenesses.emplace(read_whole_file(thread.path() / "comm").value_or(""),
+                         get_niceness(std::stoi(thread.path().filename())));
+    }
+    return nicenesses.count("client\n") == 1 && nicenesses.contains("fuse-request\n");
+  }));
+  EXPECT_EQ(nicenesses.find("client\n")->second, std::max(get_niceness(daemon_id) - 10, PRIO_MIN));
+  EXPECT_EQ(nicenesses.find("fuse-request\n")->second, get_niceness(daemon_id));
 }
 
 TEST_F(WatchdogTest, KernelHoldsNoMorePagesThanFitTheLeaseMargin) {
