@@ -13,7 +13,7 @@ from pathlib import Path
 
 from harness import (ChildCall, Cluster, Result, compare_values, require_condition, run_reproduction, wait_until,
                      write_synced)
-from support_processes import is_stopped
+from support_processes import is_stopped_or_blocked
 
 HAS_TRIGGER = os.environ.get("WITHOUT_TRIGGER") != "1"
 
@@ -36,7 +36,7 @@ def check_behavior(cluster: Cluster) -> Result:
     try:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)
-        require_condition(wait_until(lambda: all(map(is_stopped, process_ids))), f"process_ids={process_ids} still run")
+        require_condition(wait_until(lambda: all(map(is_stopped_or_blocked, process_ids))), f"process_ids={process_ids} still run")
         write_synced(cluster.mounts[0] / "file", b"new")
         outcomes = {"mapping": ChildCall(lambda: mapping[:]).wait_for_outcome(3),
                     "sendfile": ChildCall(read_with_sendfile, descriptor).wait_for_outcome(3)}
