@@ -62,7 +62,8 @@ These are single runs on a loaded machine:
 | `scripts/test-kernels.sh` at fd5016d | 52 passed and 7 timed out, beside other load. `revoke_misses_waiting_write_back` failed on 7.3 after its guest missed a lease deadline. It and one of the timeouts passed on a quieter machine |
 | Fixtures | 0.1.0 to 0.5.0 open whole. That of 0.5.0 has a trash entry that expires in 2037, and no backup with data |
 | Performance page | Rewritten. fsbench and the other systems' scripts are not in the repository |
-| The README's commands | Both ran on a clean clone |
+| The README's commands | Both ran on a clean clone; the tests as a part of `.ci/run` |
+| `.ci/run` | **No whole run passed.** At 852ac99, with no other load but three runs of one script, 4,720 tests passed, 2 skipped and the set-up of `frozen_watchdog_leaves_old_pages` failed. The changed script passed three runs. It took 17.4 minutes with warm caches (target 15), and 42 cold beside other load |
 
 ## Open bugs
 
