@@ -12,7 +12,7 @@
 namespace capfs {
 
 // The application protocol (ALPN) that both sides must name in the handshake.
-inline constexpr std::string_view kProtocolName = "capfs/5";
+inline constexpr std::string_view kProtocolName = "capfs/6";
 
 // A second name that servers and administrators offer. It is never selected: a listener finds it in
 // the bytes of the ClientHello, and uses its reserved capacity for the handshake.

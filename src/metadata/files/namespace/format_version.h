@@ -5,7 +5,7 @@
 namespace capfs::files {
 
 // Covers commands, the saved state and the records in the store.
-inline constexpr uint32_t kFormatVersion = 6;
+inline constexpr uint32_t kFormatVersion = 7;
 inline constexpr uint32_t kOldestFormatVersion = 2;
 
 // Each change to the result of a command, with the first format version that has it. A command is
