@@ -168,6 +168,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::CacheInvalidator invalidator(loop, kernel, nodes, entries, watchdog, metrics,
                                      config.lease_duration);
   fuse::SizeSynchronizer& sizes = invalidator.get_sizes();
+  sizes.set_record_handler(
+      std::bind_front(&fuse::NodeRecorder::record_write_history, &node_recorder));
   client_options.peer_mode = select_peer_mode(config, options.peer_mode_name);
   const bool has_peers = client_options.peer_mode != PeerMode::kOff;
   client_options.compression_mode = select_compression_mode(config, options.compression_mode_name);

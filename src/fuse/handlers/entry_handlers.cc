@@ -327,7 +327,7 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   operation.set_parent_id(parent->inode_id);
   operation.set_name(name);
   operation.set_is_directory(is_directory);
-  trash_.apply_announcement(*request, operation);
+  co_await trash_.apply_announcement(request, &operation);
   const CallerRights caller(context_.loop, context_.client, *request);
   if (!is_directory) {
     co_return co_await run_unlink(parent, name, caller.remove_entry(std::move(operation)));

@@ -29,7 +29,12 @@ Task<> MountDrainer::hold_change(const Request* request, NodePointer node, Reque
   if (kind.type == kPageWriteBack) co_return;
   if (kind.type == kWrite) {
     const uint32_t thread_id = request->get_header().pid;
-    if (co_await continues_growing_write(node, thread_id, kind.write_offset)) co_return;
+    // The exit must not come before the answer.
+    begin_change();
+    const bool continues_call =
+        co_await context_.sizes.continues_growing_write(node, thread_id, kind.write_offset);
+    end_change();
+    if (continues_call) co_return;
     // Otherwise the release of the bits would wait for the inode lock, which this caller has.
     if (!request->is_answered()) {
       context_.sizes.observe_request(*node, thread_id, /*holds_inode_lock=*/true);
@@ -40,20 +45,6 @@ Task<> MountDrainer::hold_change(const Request* request, NodePointer node, Reque
          !(kind.type == kTruncation && node->is_writable() && node->has_pages())) {
     co_await wait_for_release();
   }
-}
-
-// The requests of one append must get adjacent offsets. The kernel raises its size only after the
-// last one.
-Task<bool> MountDrainer::continues_growing_write(NodePointer node, uint32_t thread_id,
-                                                 uint64_t offset) {
-  const std::optional<AnsweredCall> call = node->size_state.answered_call;
-  if (!call || call->thread_id != thread_id || call->write_end_offset != offset) co_return false;
-  // The exit must not come before the answer.
-  begin_change();
-  const Result<KernelAttributes> attributes = co_await context_.kernel.get_attributes(node->id);
-  end_change();
-  co_return !attributes || attributes->size < offset ||
-      (call->append_end_offset && attributes->size != offset);
 }
 
 Task<Result<void>> MountDrainer::wait_for_step(Task<Result<void>> step, const char* description,

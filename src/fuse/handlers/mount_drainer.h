@@ -40,7 +40,6 @@ class MountDrainer {
   void end_change() { --running_change_count_; }
 
  private:
-  Task<bool> continues_growing_write(NodePointer node, uint32_t thread_id, uint64_t offset);
   Task<Error> run_attempt(const Options* options, Duration change_timeout);
   // Starts `step`, which continues after a timeout. `description` is for that error.
   Task<Result<void>> wait_for_step(Task<Result<void>> step, const char* description,

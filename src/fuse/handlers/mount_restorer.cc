@@ -67,7 +67,9 @@ Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* no
   std::set<NodeId> open_node_ids;
   for (const auto& [handle, record] : handles) {
     const NodePointer node = context_.nodes.find_node(record.node_id);
-    if (node && open_node_ids.insert(node->id).second) steps.push_back(restore_open_node(node));
+    if (node && open_node_ids.insert(node->id).second) {
+      steps.push_back(context_.sizes.restore_node(node));
+    }
     // A write depends on the file's attributes. A plain reader need not delay the other shards.
     if (record.is_image || record.may_have_lock || (record.flags & O_ACCMODE) != O_RDONLY) {
       steps.push_back(reopen_file(handle, record));
@@ -84,17 +86,6 @@ Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* no
   is_finished_ = true;
   finished_.notify_all();
   spdlog::info("restored the mount with handle_count={}", handles.size());
-}
-
-Task<> MountRestorer::restore_open_node(NodePointer node) {
-  SizeState& state = node->size_state;
-  if (const auto current = co_await context_.kernel.get_attributes(node->id)) {
-    state.size = current->size;
-    node->permissions = current->permissions;
-  }
-  // A copy_file_range() that waits at the gate may have loaded any earlier size.
-  if (node->handles.readable_count > 0) state.min_outdated_size = 0;
-  co_await context_.sizes.update_gate(node);
 }
 
 // Also pins the inode if the earlier session has ended, so that a later removal keeps its data.

@@ -26,7 +26,6 @@ class MountRestorer {
 
   Task<> restore_kernel_state(RestartState* state, NodeRecorder* nodes, const MountClone* clone,
                               Handles handles);
-  Task<> restore_open_node(NodePointer node);
   Task<> reopen_file(FileHandle handle, HandleRecord record);
 
   const MountContext context_;

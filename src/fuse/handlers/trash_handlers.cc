@@ -21,7 +21,8 @@ HandlerTask TrashHandlers::run_command(Request* request, InodeId directory_id, u
   TrashManager manager(context_.loop, context_.client, user, directory_id);
   proto::TrashCommandResult result;
   if (command.has_announced_name()) {
-    announcements_[handle] = {thread_id, directory_id, command.announced_name(), user};
+    announcements_.put_record(handle, {thread_id, request->get_header().uid, directory_id,
+                                       RecordedName(command.announced_name())});
   } else if (command.has_restore()) {
     CAPFS_CO_ASSIGN_OR_RETURN(result, co_await manager.restore_entries(command.restore()));
   } else if (command.has_purge()) {
@@ -35,17 +36,18 @@ HandlerTask TrashHandlers::run_command(Request* request, InodeId directory_id, u
   co_return {};
 }
 
-void TrashHandlers::apply_announcement(const Request& request,
-                                       proto::RemoveOperation& operation) const {
-  const fuse_in_header& header = request.get_header();
-  for (const auto& [handle, announcement] : announcements_) {
-    if (announcement.thread_id == header.pid && announcement.remover.uid() == header.uid &&
-        announcement.directory_id == operation.parent_id() &&
-        announcement.name == operation.name()) {
-      operation.set_trash_mode(proto::RemoveOperation::ALWAYS);
-      *operation.mutable_remover() = announcement.remover;
-    }
-  }
+Task<> TrashHandlers::apply_announcement(const Request* request,
+                                         proto::RemoveOperation* operation) const {
+  const fuse_in_header& header = request->get_header();
+  const auto is_match = [&](const AnnouncementRecord& announcement) {
+    return announcement.thread_id == header.pid && announcement.uid == header.uid &&
+           announcement.directory_id == operation->parent_id() &&
+           announcement.name == RecordedName(operation->name());
+  };
+  if (!announcements_.has_record(is_match)) co_return;
+  operation->set_trash_mode(proto::RemoveOperation::ALWAYS);
+  const CallerRights caller(context_.loop, context_.client, *request);
+  *operation->mutable_remover() = co_await caller.read_remover();
 }
 
 }  // namespace capfs::fuse

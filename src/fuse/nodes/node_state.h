@@ -139,11 +139,24 @@ struct AnsweredCreation {
   std::function<bool()> has_assigned_size;
 };
 
+// The part of a SizeState that decides where a waiting WRITE belongs. The next daemon inherits it.
+struct WriteHistory {
+  bool operator==(const WriteHistory&) const = default;
+
+  // Contains each value of SizeState::replaced_sizes.
+  PageRange replaced_sizes{0, 0};
+  // Those of the AnsweredCall, if it is an append that may continue.
+  uint32_t thread_id = 0;
+  std::optional<uint64_t> write_end_offset{};
+  std::optional<uint64_t> append_end_offset{};
+};
+
 // Maintained by the SizeSynchronizer.
 struct SizeState {
   // True if the holder of the inode lock may have found `value` in i_size.
   bool may_have_loaded(uint64_t value) const {
-    return value == size || replaced_sizes.contains(value);
+    return value == size || replaced_sizes.contains(value) ||
+           inherited_sizes.overlaps({value, value + 1});
   }
   // True if the kernel may still zero some of `bytes` for the answered fallocate().
   bool may_be_zeroed(PageRange bytes) const {
@@ -152,7 +165,11 @@ struct SizeState {
   }
   // Call when no writer has the inode lock, or its holder loads i_size no more.
   void discard_replaced_sizes() {
-    if (relation == SizeRelation::kEqual) replaced_sizes.clear();
+    if (relation == SizeRelation::kEqual) clear_replaced_sizes();
+  }
+  void clear_replaced_sizes() {
+    replaced_sizes.clear();
+    inherited_sizes = {0, 0};
   }
 
   // i_size, once the kernel has applied every reply and notification.
@@ -164,6 +181,9 @@ struct SizeState {
   // The values of i_size that the daemon has replaced since it last knew the inode lock's holder.
   // A write loads i_size under that lock, so no later holder can have them.
   std::set<uint64_t> replaced_sizes;
+  // Contains those of the earlier daemons.
+  PageRange inherited_sizes{0, 0};
+  WriteHistory recorded_history;
   // A late entry reply with another size can create the inode again after its eviction.
   std::optional<uint64_t> first_entry_size;
   bool has_other_entry_size = false;

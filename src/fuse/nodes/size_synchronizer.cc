@@ -203,6 +203,7 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
     if (is_growing) CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
     resize_counter_.Increment();
     state.replaced_sizes.insert({current->size, state.size, size});
+    record_history(*node, state.answered_call);
     state.size = size;
     state.relation = current->size <= size ? kAtMost : kUnknown;
     if (state.answered_call) state.answered_call->final_relation = state.relation;
@@ -225,7 +226,9 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   if (state.answered_call) state.answered_call->final_relation = kEqual;
   set_relation(*node, kEqual);
   if (node->handles.writable_count == 0) state.discard_replaced_sizes();
-  if (!state.replaced_sizes.empty() && state.lock_request_count == 0) lock_inode(node);
+  record_history(*node, state.answered_call);
+  if (state.recorded_history.replaced_sizes.end != 0 && state.lock_request_count == 0)
+    lock_inode(node);
   co_return *current == target;
 }
 
@@ -573,6 +576,7 @@ void SizeSynchronizer::observe_release(const NodePointer& node) {
 void SizeSynchronizer::end_answered_call(Node& node) {
   const auto call = std::exchange(node.size_state.answered_call, std::nullopt);
   if (!call) return;
+  record_history(node, std::nullopt);
   set_relation(node, call->final_relation);
   call_ended_.notify_all();
 }
@@ -586,6 +590,7 @@ Promise<InodeLock> SizeSynchronizer::lock_inode(const NodePointer& node) {
       if (lock) {
         end_answered_call(*locked_node);
         locked_node->size_state.discard_replaced_sizes();
+        record_history(*locked_node, std::nullopt);
       }
     }
     promise.set_value(std::move(lock));
@@ -636,6 +641,7 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_creators(node, std::max(state.size, end_offset)));
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, end_offset));
+  record_history(*node, call);
   if (!send_reply()) {
     start_synchronization(node);
     co_return {};
@@ -644,7 +650,8 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
   state.answered_call = call;
   state.follow_count = 0;
   // The next write loads i_size after this one has returned.
-  if (call.final_relation == kEqual) state.replaced_sizes.clear();
+  if (call.final_relation == kEqual) state.clear_replaced_sizes();
+  record_history(*node, call);
   if (end_offset > state.size) {
     record_growth(state, state.size);
     state.size = end_offset;
@@ -718,7 +725,8 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
     co_return {};
   }
   state.answered_call = {.thread_id = thread_id, .assigns_size = true};
-  state.replaced_sizes.clear();
+  state.clear_replaced_sizes();
+  record_history(*node, state.answered_call);
   if (!has_size(*node, size)) {
     if (size > state.size) record_growth(state, state.size);
     if (size < state.size || state.relation == kUnknown) record_lowering(*node, size);

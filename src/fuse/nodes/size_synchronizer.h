@@ -45,6 +45,14 @@ class SizeSynchronizer {
   void set_capabilities(Capabilities capabilities) { capabilities_ = std::move(capabilities); }
   // Call after the loop has stopped, before the client is destroyed.
   void cancel_tasks() { tasks_.cancel_all(); }
+  // `handler` gets each new history before the kernel can act on it, and later an empty one.
+  void set_record_handler(std::function<void(NodeId, const WriteHistory&)> handler) {
+    record_handler_ = std::move(handler);
+  }
+  // Call for each open node of an earlier daemon, with its `recorded_history`, before its requests.
+  Task<> restore_node(NodePointer node);
+  // Call for a WRITE that a drain would hold. True if it may continue a call that must end first.
+  Task<bool> continues_growing_write(NodePointer node, uint32_t thread_id, uint64_t offset);
 
   static bool has_size(const Node& node, uint64_t size) {
     return node.size_state.relation == SizeRelation::kEqual && node.size_state.size == size;
@@ -165,6 +173,7 @@ class SizeSynchronizer {
   Task<Result<void>> remove_padding(NodePointer node, uint64_t new_size);
   void set_relation(Node& node, SizeRelation relation);
   void end_answered_call(Node& node);
+  void record_history(Node& node, const std::optional<AnsweredCall>& call);
   // Starts to wait for the return of the answered call.
   void probe_answered_call(const NodePointer& node);
   Task<> follow_size(NodePointer node, Promise<InodeLock> future_lock);
@@ -177,6 +186,7 @@ class SizeSynchronizer {
   Counter& barrier_counter_;
   Counter& barrier_seconds_;
   Capabilities capabilities_;
+  std::function<void(NodeId, const WriteHistory&)> record_handler_;
   Condition call_ended_;
   std::unique_ptr<Semaphore> poll_lock_;
   TaskScope tasks_;

@@ -45,6 +45,8 @@ class MountRecorder {
   const ListingRecord* find_listing(uint64_t handle) const;
   void remove_listing(uint64_t handle);
 
+  RestartState::AnnouncementRecords& get_announcements() { return announcements_; }
+
  private:
   void copy_handle_state(FileHandle handle, HandleRecord& record) const;
   void copy_link_hint(HandleRecord& record) const;
@@ -58,6 +60,7 @@ class MountRecorder {
   RestartState::HandleRecords handles_{state_.handles};
   RestartState::UnsavedFileRecords unsaved_files_{state_.unsaved_files};
   RestartState::ListingRecords listings_{state_.listings};
+  RestartState::AnnouncementRecords announcements_{state_.announcements};
   std::set<std::pair<InodeId, FileHandle>> file_handles_;
   // The files that have an UnsavedFileRecord, or a handle with `may_have_lock`.
   std::set<InodeId> polled_inode_ids_;

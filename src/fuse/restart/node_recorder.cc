@@ -14,7 +14,8 @@ NodeRecorder::NodeRecorder(RestartState& state, NodeTable& nodes, DirectoryLocat
       directory_records_(state.directories),
       entry_records_(state.entries),
       link_records_(state.links),
-      unlink_records_(state.unlinks) {
+      unlink_records_(state.unlinks),
+      history_records_(state.write_histories) {
   restore_nodes();
   restore_running_calls();
   entries_.get_rename_barrier().set_record_handler(
@@ -42,6 +43,9 @@ void NodeRecorder::restore_nodes() {
     Node& node = nodes_.restore_node(node_id, attributes, record.is_shared);
     node.lookup_count = record.lookup_count;
     node.pages.sealed_version = record.sealed_version;
+    if (const WriteHistory* history = history_records_.find_record(node_id)) {
+      node.size_state.recorded_history = *history;
+    }
   }
   for (const auto& [node_id, record] : directory_records_.list_records()) {
     if (!nodes_.find_node(node_id)) {
@@ -101,7 +105,10 @@ void NodeRecorder::expire_inherited_entries() {
 }
 
 void NodeRecorder::record_node(const Node& node, uint64_t lookup_count) {
-  if (lookup_count == 0) return node_records_.erase_record(node.id);
+  if (lookup_count == 0) {
+    history_records_.erase_record(node.id);
+    return node_records_.erase_record(node.id);
+  }
   const NodeRecord record{.inode_id = node.inode_id,
                           .lookup_count = lookup_count,
                           .size = node.size_state.size,
@@ -110,6 +117,11 @@ void NodeRecorder::record_node(const Node& node, uint64_t lookup_count) {
                           .sealed_version = node.pages.sealed_version};
   const NodeRecord* old_record = node_records_.find_record(node.id);
   if (old_record == nullptr || *old_record != record) node_records_.put_record(node.id, record);
+}
+
+void NodeRecorder::record_write_history(NodeId node_id, const WriteHistory& history) {
+  if (history == WriteHistory()) return history_records_.erase_record(node_id);
+  if (node_records_.find_record(node_id) != nullptr) history_records_.put_record(node_id, history);
 }
 
 void NodeRecorder::record_location(NodeId node_id, const DentryLocation* location,

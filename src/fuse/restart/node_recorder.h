@@ -22,6 +22,8 @@ class NodeRecorder {
   // Starts to expire the names that the crashed daemon has cached. Call it once the MountClone is
   // open, and before the first reply to an application.
   void expire_inherited_entries();
+  // See SizeSynchronizer::set_record_handler().
+  void record_write_history(NodeId node_id, const WriteHistory& history);
 
  private:
   void restore_nodes();
@@ -42,6 +44,7 @@ class NodeRecorder {
   RestartState::EntryRecords entry_records_;
   RestartState::LinkRecords link_records_;
   RestartState::UnlinkRecords unlink_records_;
+  RestartState::WriteHistoryRecords history_records_;
 };
 
 }  // namespace capfs::fuse

@@ -54,6 +54,12 @@ class RecordTable {
     return entry == indexes_.end() ? nullptr : &storage_.slots[entry->second].record;
   }
 
+  template <typename Predicate>
+  bool has_record(const Predicate& is_match) const {
+    return std::ranges::any_of(
+        indexes_, [&](const auto& entry) { return is_match(storage_.slots[entry.second].record); });
+  }
+
   std::vector<std::pair<uint64_t, Record>> list_records() const {
     std::vector<std::pair<uint64_t, Record>> records;
     records.reserve(indexes_.size());

@@ -96,6 +96,14 @@ struct ListingRecord {
   RecordedName last_name;
 };
 
+// A name whose removal by that thread must use the trash. The key is the directory handle.
+struct AnnouncementRecord {
+  uint32_t thread_id = 0;
+  uint32_t uid = 0;
+  InodeId directory_id = 0;
+  RecordedName name;
+};
+
 // Makes the supervisor examine the RestartState.
 inline constexpr int kRestartStateSignal = SIGUSR1;
 
@@ -103,7 +111,7 @@ inline constexpr int kRestartStateSignal = SIGUSR1;
 struct RestartState {
   // A takeover needs the same value in both programs. Raise it with each change to the layout or
   // the meaning of this state, of the passed descriptors, or of the reply to FUSE_INIT.
-  static constexpr uint32_t kFormatVersion = 1;
+  static constexpr uint32_t kFormatVersion = 2;
 
   using NodeRecords = RecordTable<NodeRecord, size_t{1} << 23>;
   using DirectoryRecords = RecordTable<DentryRecord, size_t{1} << 21>;
@@ -115,6 +123,9 @@ struct RestartState {
   using HandleRecords = RecordTable<HandleRecord, size_t{1} << 20>;
   using UnsavedFileRecords = RecordTable<UnsavedFileRecord, size_t{1} << 21>;
   using ListingRecords = RecordTable<ListingRecord, size_t{1} << 16>;
+  using AnnouncementRecords = RecordTable<AnnouncementRecord, size_t{1} << 20>;
+  // The key is the node ID.
+  using WriteHistoryRecords = RecordTable<WriteHistory, size_t{1} << 21>;
 
   struct InheritedRequest {
     uint64_t number;
@@ -179,6 +190,8 @@ struct RestartState {
   HandleRecords::Storage handles;
   UnsavedFileRecords::Storage unsaved_files;
   ListingRecords::Storage listings;
+  AnnouncementRecords::Storage announcements;
+  WriteHistoryRecords::Storage write_histories;
 };
 
 }  // namespace capfs::fuse
