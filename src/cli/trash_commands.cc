@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -57,7 +58,7 @@ std::string get_id(const proto::DirectoryEntry& entry) {
 }
 
 bool is_absent(const Path& path) {
-  struct stat status{};
+  struct stat status {};
   return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
 }
 
@@ -283,7 +284,7 @@ Result<void> run_purge(const TrashOptions& options) {
     CAPFS_ASSIGN_OR_RETURN(const Entries refused_entries, wait_for_purge(group));
     for (const proto::DirectoryEntry& entry : refused_entries) {
       fmt::print(stderr, "capfs: {} has entries that uid={} has no permission to remove\n",
-                 quote_path(get_original_path(group, entry)), entry.trash().remover().uid());
+                 quote_path(get_original_path(group, entry)), geteuid());
     }
     refused_count += refused_entries.size();
   }

@@ -57,8 +57,7 @@ TrashManager::TrashManager(EventLoop& loop, Client& client, proto::Remover user,
       slots_(loop, kMaxConcurrentChangeCount) {}
 
 bool TrashManager::is_visible(const proto::DirectoryEntry& entry) const {
-  return user_.is_privileged() || user_.uid() == entry.trash().remover().uid() ||
-         user_.uid() == entry.trash().owner_uid();
+  return is_visible_to_user(entry.trash(), user_);
 }
 
 Task<Result<void>> TrashManager::check_write_access() {
@@ -78,6 +77,7 @@ Task<Result<proto::TrashCommandResult>> TrashManager::list_entries(std::string a
     result.set_next_after_name(entry.name());
     if (!is_visible(entry)) continue;
     entry.mutable_trash()->mutable_remover()->clear_gids();
+    entry.mutable_trash()->clear_purger();
     *result.add_entries() = std::move(entry);
     if (result.ByteSizeLong() + kReservedBytes > max_bytes) co_return result;
   }
@@ -204,9 +204,7 @@ Task<Result<void>> TrashManager::expire_entry(std::string trash_name) {
   operation.set_action(proto::TrashOperation::EXPIRE);
   operation.set_parent_id(directory_id_);
   operation.set_name(std::move(trash_name));
-  if (user_.is_privileged() || entry->trash().state() == proto::TrashRecord::REFUSED) {
-    *operation.mutable_remover() = user_;
-  }
+  *operation.mutable_remover() = user_;
   const Result<void> result = co_await client_.change_trash(std::move(operation));
   co_return has_error(result, ErrorCode::kNotFound) ? Result<void>() : result;
 }

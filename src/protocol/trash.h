@@ -38,6 +38,17 @@ inline bool has_lost_link(const proto::Attributes& old_inode, const proto::Attri
          count_visible_links(new_inode) < count_visible_links(old_inode);
 }
 
+// The user whose permissions apply to the purge of the entry.
+inline const proto::Remover& get_purging_user(const proto::TrashRecord& record) {
+  return record.has_purger() ? record.purger() : record.remover();
+}
+
+// True if `user` has removed the entry, owns it, or is privileged.
+inline bool is_visible_to_user(const proto::TrashRecord& record, const proto::Remover& user) {
+  return user.is_privileged() || user.uid() == record.remover().uid() ||
+         user.uid() == record.owner_uid();
+}
+
 // `access_mode` is as for access(). Fails with kPermissionDenied.
 Result<void> check_directory_access(const proto::Remover& user, const proto::Attributes& directory,
                                     uint32_t access_mode);

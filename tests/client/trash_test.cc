@@ -280,6 +280,34 @@ TEST_F(TrashTest, TreeWithAProtectedEntryStaysIntact) {
   }
 }
 
+TEST_F(TrashTest, PurgeNeedsTheRightsForNestedTrashEntries) {
+  add_tree();
+  set_owner("/1", 0, 0777);
+  set_owner("/1/tree/a/b", 1000, 0777);
+  set_retention("/1/tree/a/b", 3600);
+  remove_path("/1/tree/a/b/file");
+  for (const char* path : {"/1/tree", "/1/tree/a"}) set_owner(path, 2000, 0755);
+  ASSERT_OK(get_writer().run(remove_tree(get_writer(), "/1/tree", 2000)));
+  ASSERT_OK(get_writer().run(expire_entry(get_writer(), "/1", 2000)));
+  wait_until([&] { return list_trash("/1").at(0).trash().state() == TrashRecord::REFUSED; });
+  ASSERT_OK(get_writer().run(restore_entry(get_writer(), "/1")));
+  ASSERT_OK(get_writer().run(restore_entry(get_writer(), "/1/tree/a/b")));
+  expect_tree();
+}
+
+TEST_F(TrashTest, PurgeHasTheRightsOfItsUserAndItsRefusalKeepsTheExpiry) {
+  add_tree();
+  set_owner("/1", 0, 0777);
+  for (const char* path : {"/1/tree", "/1/tree/a"}) set_owner(path, 1000, 0755);
+  set_retention("/1", 30);
+  ASSERT_OK(get_writer().run(remove_tree(get_writer(), "/1/tree")));
+  const uint64_t expiry_ns = list_trash("/1").at(0).trash().expiry_ns();
+  ASSERT_OK(get_writer().run(expire_entry(get_writer(), "/1", 1000)));
+  wait_until([&] { return list_trash("/1").at(0).trash().state() == TrashRecord::REFUSED; });
+  EXPECT_EQ(list_trash("/1").at(0).trash().expiry_ns(), expiry_ns);
+  wait_for_empty_trash("/1");
+}
+
 TEST_F(TrashTest, OtherUserNeitherSeesNorRestoresNorPurges) {
   add_tree();
   set_owner("/1", 0, 0777);

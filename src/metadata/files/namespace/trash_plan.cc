@@ -116,17 +116,22 @@ Result<void> plan_state_change(const proto::SessionRequest& request, proto::Dire
   TrashRecord& record = *entry.mutable_trash();
   if (record.state() == TrashRecord::PURGING) return {};
   if (operation.action() == TrashOperation::EXPIRE) {
+    if (!record.has_purger()) record.set_retention_end_ns(record.expiry_ns());
+    *record.mutable_purger() = copy_remover(operation.remover(), request.squashes_root());
     record.set_state(TrashRecord::RETAINED);
-    if (operation.has_remover()) {
-      *record.mutable_remover() = copy_remover(operation.remover(), request.squashes_root());
-    }
-  } else if (operation.remover().SerializeAsString() != record.remover().SerializeAsString()) {
-    return make_error(ErrorCode::kBusy, "inode_id={} has another remover", entry.inode_id());
+    record.set_expiry_ns(0);
+  } else if (operation.remover().SerializeAsString() !=
+             get_purging_user(record).SerializeAsString()) {
+    return make_error(ErrorCode::kBusy, "inode_id={} has another purger", entry.inode_id());
+  } else if (operation.action() == TrashOperation::CLAIM) {
+    record.set_state(TrashRecord::PURGING);
+    record.set_expiry_ns(0);
   } else {
-    record.set_state(operation.action() == TrashOperation::CLAIM ? TrashRecord::PURGING
-                                                                 : TrashRecord::REFUSED);
+    record.set_state(TrashRecord::REFUSED);
+    record.set_expiry_ns(record.has_purger() ? record.retention_end_ns() : kNoTrashExpiry);
+    record.clear_purger();
+    record.clear_retention_end_ns();
   }
-  record.set_expiry_ns(record.state() == TrashRecord::REFUSED ? kNoTrashExpiry : 0);
   plan.entries.push_back({operation.parent_id(), std::move(entry)});
   return {};
 }

@@ -7,6 +7,7 @@
 
 #include "metadata/files/namespace/permission_check.h"
 #include "protocol/limits.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -83,14 +84,17 @@ Task<> EntryEraser::run_job(proto::PurgeDirectoryRequest request, std::shared_pt
 Task<Result<proto::PurgeDirectoryResponse>> EntryEraser::process_page(
     proto::PurgeDirectoryRequest request) {
   std::vector<PlannedEntry> entries;
+  proto::PurgeDirectoryResponse response;
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.run_with_store([&] {
+    if (const auto directory = state_.get_namespace().get_inode(request.directory_id())) {
+      response.set_data_version(directory->data_version());
+    }
     state_.get_namespace().scan_stored_entries(request.directory_id(), request.after_name(),
                                                [&](const proto::DirectoryEntry& entry) {
                                                  entries.push_back({request.directory_id(), entry});
                                                  return entries.size() < kMaxDirectoryPageEntries;
                                                });
   }));
-  proto::PurgeDirectoryResponse response;
   if (entries.size() == kMaxDirectoryPageEntries) {
     response.set_next_after_name(entries.back().entry.name());
   }
@@ -103,8 +107,12 @@ Task<Result<proto::PurgeDirectoryResponse>> EntryEraser::process_page(
     co_return response;
   }
   co_await wait_for_rate(1 + (entries.size() / kTransactionCost));
-  // The removal of a trash entry was already permitted.
-  std::erase_if(entries, [](const PlannedEntry& listed) { return listed.entry.has_trash(); });
+  // The removal of a trash entry was already permitted, but not the end of its retention.
+  std::erase_if(entries, [&request](const PlannedEntry& listed) {
+    return listed.entry.has_trash() &&
+           (!request.checks_trash_entries() ||
+            listed.entry.trash().state() == proto::TrashRecord::PURGING);
+  });
   const Result<void> check = co_await check_entries(request.checked_remover(), std::move(entries));
   if (has_error(check, ErrorCode::kPermissionDenied) ||
       has_error(check, ErrorCode::kNotPermitted)) {
@@ -121,8 +129,13 @@ Task<Result<void>> EntryEraser::check_entries(proto::Remover remover,
   CAPFS_CO_ASSIGN_OR_RETURN(const proto::Attributes directory,
                             co_await records_.read_inode(entries.front().parent_id));
   CAPFS_CO_RETURN_IF_ERROR(check_removal_permission(remover, directory, /*child=*/nullptr));
-  if ((directory.mode() & S_ISVTX) == 0) co_return {};
   for (const PlannedEntry& listed : entries) {
+    if (listed.entry.has_trash() && !is_visible_to_user(listed.entry.trash(), remover)) {
+      co_return make_error(ErrorCode::kPermissionDenied,
+                           "uid={} has neither removed nor owns the trash entry of inode_id={}",
+                           remover.uid(), listed.entry.inode_id());
+    }
+    if ((directory.mode() & S_ISVTX) == 0) continue;
     CAPFS_CO_ASSIGN_OR_RETURN(const proto::Attributes child,
                               co_await records_.read_inode(listed.entry.inode_id()));
     CAPFS_CO_RETURN_IF_ERROR(check_removal_permission(remover, directory, &child));

@@ -155,8 +155,9 @@ Task<Result<void>> TrashPurger::try_directory_purge(const PlannedEntry* director
   operation.set_name(entry.name());
   if (entry.trash().state() != proto::TrashRecord::PURGING) {
     const Result<void> check = co_await walk_tree(TreeWalk::Mode::kCheckPermissions, &entry);
+    if (has_error(check, ErrorCode::kBusy)) co_return check;
     operation.set_action(check ? proto::TrashOperation::CLAIM : proto::TrashOperation::REFUSE);
-    *operation.mutable_remover() = entry.trash().remover();
+    *operation.mutable_remover() = get_purging_user(entry.trash());
     // A restore may precede the claim, and none follows it.
     CAPFS_CO_RETURN_IF_ERROR(co_await eraser_.run_operation(operation));
     if (!check) {

@@ -1,5 +1,7 @@
 #include "metadata/files/trash/tree_walk.h"
 
+#include "protocol/trash.h"
+
 namespace capfs::files {
 namespace {
 
@@ -8,7 +10,10 @@ constexpr size_t kMaxRunningStepCount = 64;
 }  // namespace
 
 TreeWalk::TreeWalk(EventLoop& loop, Caller call_shard, Mode mode, const proto::DirectoryEntry& root)
-    : call_shard_(std::move(call_shard)), mode_(mode), step_finished_(loop) {
+    : call_shard_(std::move(call_shard)),
+      mode_(mode),
+      has_purger_(root.trash().has_purger()),
+      step_finished_(loop) {
   add_directory(/*parent_id=*/0, root);
 }
 
@@ -23,13 +28,19 @@ Task<Result<void>> TreeWalk::visit_directories() {
     ++running_step_count_;
     tasks_.spawn(run_step(std::move(request)));
   }
+  if (result_ && mode_ == Mode::kCheckPermissions && changed_directory_id_ != 0) {
+    co_return make_error(ErrorCode::kBusy, "inode_id={} has changed during its check",
+                         changed_directory_id_);
+  }
   co_return result_;
 }
 
 void TreeWalk::add_directory(InodeId parent_id, const proto::DirectoryEntry& entry) {
-  // A trash entry inside the tree was removed with its own permissions.
-  const proto::Remover& remover =
-      entry.has_trash() ? entry.trash().remover() : directories_.at(parent_id).remover;
+  // Without a purger, a trash entry inside the tree has the permissions of its own removal.
+  const proto::Remover& remover = parent_id == 0 ? get_purging_user(entry.trash())
+                                  : entry.has_trash() && !has_purger_
+                                      ? entry.trash().remover()
+                                      : directories_.at(parent_id).remover;
   if (mode_ == Mode::kCheckPermissions && remover.is_privileged() && !remover.squashes_root()) {
     return;
   }
@@ -45,7 +56,9 @@ void TreeWalk::add_page(InodeId directory_id, const std::string& after_name) {
   proto::PurgeDirectoryRequest& request = pending_steps_.emplace_back();
   request.set_directory_id(directory_id);
   request.set_after_name(after_name);
-  if (mode_ == Mode::kCheckPermissions) *request.mutable_checked_remover() = directory.remover;
+  if (mode_ != Mode::kCheckPermissions) return;
+  *request.mutable_checked_remover() = directory.remover;
+  request.set_checks_trash_entries(has_purger_);
 }
 
 void TreeWalk::finish_part(InodeId directory_id) {
@@ -63,7 +76,11 @@ void TreeWalk::finish_part(InodeId directory_id) {
 
 Task<> TreeWalk::run_step(proto::PurgeDirectoryRequest request) {
   const InodeId directory_id = request.directory_id();
+  const bool is_first_page = request.after_name().empty();
   const proto::PurgeDirectoryResponse response = co_await call_shard_(std::move(request));
+  uint64_t& data_version = directories_.at(directory_id).data_version;
+  if (is_first_page) data_version = response.data_version();
+  if (data_version != response.data_version()) changed_directory_id_ = directory_id;
   if (!response.refusal().empty()) {
     result_ = make_error(ErrorCode::kPermissionDenied, "{}", response.refusal());
   }

@@ -26,7 +26,8 @@ class TreeWalk {
   // `root` is a trash entry.
   TreeWalk(EventLoop& loop, Caller call_shard, Mode mode, const proto::DirectoryEntry& root);
 
-  // Fails with kPermissionDenied, only in the mode kCheckPermissions.
+  // Fails only in the mode kCheckPermissions: with kPermissionDenied, or else with kBusy if a
+  // directory has changed between its pages, so that an entry may have been missed.
   Task<Result<void>> visit_directories();
 
  private:
@@ -35,6 +36,7 @@ class TreeWalk {
     std::string name;
     proto::Remover remover;
     size_t unfinished_count = 0;  // Of its pages and subdirectories.
+    uint64_t data_version = 0;    // Of its first page.
   };
 
   void add_directory(InodeId parent_id, const proto::DirectoryEntry& entry);
@@ -44,6 +46,8 @@ class TreeWalk {
 
   Caller call_shard_;
   Mode mode_;
+  const bool has_purger_;
+  InodeId changed_directory_id_ = 0;
   std::map<InodeId, Directory> directories_;                 // The unfinished ones.
   std::vector<proto::PurgeDirectoryRequest> pending_steps_;  // A stack.
   size_t running_step_count_ = 0;
