@@ -35,6 +35,10 @@ enum class CommandFeature : uint8_t {
   kReleasingCommits = 6,
   // Removals may keep their entry in the trash, and a single shard also runs transactions.
   kTrash = 6,
+  // A commit maintains Attributes::unsynced_hole_offset and Attributes::size_before_flush.
+  kUnsyncedHoles = 7,
+  // The end of its creator's session makes the end of an OPEN write-once file incomplete.
+  kUnfinishedWriteOnceFiles = 7,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {
