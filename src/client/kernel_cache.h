@@ -33,9 +33,13 @@ class KernelCache {
   // complete, with uncacheable results. Calls for one inode do not overlap.
   virtual Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) = 0;
 
-  // The same for all bits of all inodes of a shard, when its lease or session ends. Lookups do not
-  // complete either. It may overlap invalidate_inode(), and covers what that has not finished.
-  // Entries may remain if they are unusable until the lease is extended.
+  // True if invalidate_inode() can be waiting only for a thread of an application, such as one that
+  // holds a page's lock while it waits for a core. Must not block.
+  virtual bool is_waiting_for_application(InodeId /*inode_id*/) const { return false; }
+
+  // The same as invalidate_inode() for all bits of all inodes of a shard, when its lease or session
+  // ends. Lookups do not complete either. It may overlap invalidate_inode(), and covers what that
+  // has not finished. Entries may remain if they are unusable until the lease is extended.
   virtual Task<> invalidate_shard(ShardId shard_id) = 0;
 
   // The session has ended, so the entries that remain in the shard's directories must never become

@@ -25,6 +25,9 @@ class AbortBarrier final : public KernelCache {
     return inner_.prepare_revoke(inode_id, lost_bits);
   }
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
+  bool is_waiting_for_application(InodeId inode_id) const override {
+    return inner_.is_waiting_for_application(inode_id);
+  }
   Task<> invalidate_shard(ShardId shard_id) override;
   void invalidate_entries(ShardId shard_id) override { inner_.invalidate_entries(shard_id); }
   void observe_name_revoke(InodeId inode_id) override { inner_.observe_name_revoke(inode_id); }

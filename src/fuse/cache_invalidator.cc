@@ -75,6 +75,14 @@ Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_
   follower_->observe_name_loss(inode_id);
 }
 
+// An invalidation skips the deferred READs, so only these requests can block it.
+bool CacheInvalidator::is_waiting_for_application(InodeId inode_id) const {
+  return std::ranges::any_of(nodes_.get_inode_nodes(inode_id), [](const NodePointer& node) {
+    return node->pages.invalidation && node->running_write_back_count == 0 &&
+           (node->interrupt_truncation == nullptr || !node->is_writable());
+  });
+}
+
 void CacheInvalidator::invalidate_entries(ShardId shard_id) {
   entries_.invalidate_shard(shard_id);
   follower_->schedule_process_scan();

@@ -33,6 +33,7 @@ class CacheInvalidator final : public KernelCache {
 
   Task<std::shared_ptr<void>> prepare_revoke(InodeId inode_id, CapabilityBits lost_bits) override;
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
+  bool is_waiting_for_application(InodeId inode_id) const override;
   Task<> invalidate_shard(ShardId shard_id) override;
   void invalidate_entries(ShardId shard_id) override;
   void observe_name_revoke(InodeId inode_id) override;

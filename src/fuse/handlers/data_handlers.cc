@@ -287,6 +287,8 @@ Task<bool> DataHandlers::schedule_position_update(NodePointer node, FileHandle h
 
 HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteRequest write) {
   const size_t size = write.data.size();
+  ++node->running_write_back_count;
+  const absl::Cleanup cleanup = [&] { --node->running_write_back_count; };
   co_await apply_late_zeroing(&context_, node, &write);
   if (ImageGuard::has_erofs_superblock(write.offset, {write.data})) {
     node->has_had_erofs_superblock = true;

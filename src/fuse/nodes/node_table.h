@@ -68,6 +68,7 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_unconfirmed_permissions = false;
   // The unanswered writes, allocations and SETATTR requests. Their caller holds the inode lock.
   uint32_t running_change_count = 0;
+  uint32_t running_write_back_count = 0;  // The unanswered page WRITEs.
   // For a directory: the name in its last LOOKUP, if that was absent, and the caller.
   std::string last_absent_name;
   uint32_t last_lookup_thread_id = 0;

@@ -42,11 +42,13 @@ constexpr uint64_t kReportIntervalBytes = 16 * kMiB;
 constexpr Duration kDirtyPagePollInterval = 5ms;
 constexpr Duration kWriteBackInterval = 50ms;
 constexpr Duration kWritableSlotTimeout = 10ms;
+constexpr Duration kReadOnlySlotTimeout = 200ms;
 
-// A write-back can wait for dirty memory, and so for the data servers. Another node's revoke or
-// lapsed lease cannot wait that long.
-Task<> release_after_timeout(EventLoop* loop, std::weak_ptr<Semaphore::Permit> slot) {
-  co_await sleep_for(*loop, kWritableSlotTimeout);
+// A write-back can wait for dirty memory, and so for the data servers, and the holder of a page's
+// lock for a core. Another node's revoke or lapsed lease cannot wait that long.
+Task<> release_after_timeout(EventLoop* loop, std::weak_ptr<Semaphore::Permit> slot,
+                             Duration timeout) {
+  co_await sleep_for(*loop, timeout);
   if (const auto permit = slot.lock()) permit->reset();
 }
 
@@ -140,7 +142,8 @@ Task<PageCache::SharedPermit> PageCache::begin_invalidation(NodePointer node) {
   const bool is_writable = node->is_writable();
   Semaphore& slots = is_writable ? writable_invalidation_slots_ : invalidation_slots_;
   const auto slot = std::make_shared<Semaphore::Permit>(co_await slots.acquire());
-  if (is_writable) tasks_.spawn(release_after_timeout(&loop_, slot));
+  tasks_.spawn(release_after_timeout(&loop_, slot,
+                                     is_writable ? kWritableSlotTimeout : kReadOnlySlotTimeout));
   co_return slot;
 }
 
