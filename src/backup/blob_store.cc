@@ -10,15 +10,12 @@ namespace {
 
 constexpr const char* kPackDirectory = "packs";
 constexpr const char* kIndexDirectory = "indexes";
+constexpr const char* kRemovalDirectory = "removals";
 constexpr size_t kPackSize = 32 * kMiB;
 // Bounds the work that an interruption loses on a slow link.
 constexpr Duration kMaxPackAge = 5s;
 constexpr size_t kMaxUploadCount = 4;
 constexpr size_t kReadWorkerCount = 16;
-
-std::string get_path(const char* directory, const std::string& name) {
-  return fmt::format("{}/{}", directory, name);
-}
 
 std::string format_digest(const Digest& digest) {
   return absl::BytesToHexString({digest.data(), digest.size()});
@@ -49,8 +46,14 @@ std::optional<Buffer> decode_blob(const Buffer& stored_blob, const Digest& diges
 
 }  // namespace
 
+bool is_damaged_or_missing(const Result<Buffer>& blob) {
+  return has_error(blob, ErrorCode::kCorrupt) || has_error(blob, ErrorCode::kNotFound);
+}
+
 Task<Result<void>> BlobStore::load_indexes() {
-  // A pack is written before its index.
+  // An announcement is removed after its pack, and a pack is written before its index.
+  CAPFS_CO_ASSIGN_OR_RETURN(announced_removals_,
+                            co_await repository_.list_objects(kRemovalDirectory));
   CAPFS_CO_ASSIGN_OR_RETURN(auto names, co_await repository_.list_objects(kIndexDirectory));
   CAPFS_CO_ASSIGN_OR_RETURN(const auto pack_names,
                             co_await repository_.list_objects(kPackDirectory));
@@ -63,7 +66,7 @@ Task<Result<void>> BlobStore::load_indexes() {
 
 Task<Result<void>> BlobStore::load_index(std::string name) {
   const auto index =
-      co_await repository_.read_message<proto::PackIndex>(get_path(kIndexDirectory, name));
+      co_await repository_.read_message<proto::PackIndex>(get_object_path(kIndexDirectory, name));
   if (has_error(index, ErrorCode::kNotFound)) co_return {};  // Pruned meanwhile.
   if (has_error(index, ErrorCode::kCorrupt)) {
     spdlog::warn("ignoring a pack: {}", index.error().message);
@@ -71,24 +74,37 @@ Task<Result<void>> BlobStore::load_index(std::string name) {
     co_return {};
   }
   CAPFS_CO_RETURN_IF_ERROR(index);
+  const bool is_unused = std::ranges::binary_search(announced_removals_, name);
   Location location{.pack_index = static_cast<uint32_t>(packs_.size())};
   for (const proto::PackIndex::Blob& blob : index->blobs()) {
     CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(blob.digest()));
     location.size = blob.stored_size();
-    locations_.emplace(digest, location);
+    if (is_unused || !locations_.emplace(digest, location).second) {
+      other_locations_[digest].push_back(location);
+    }
     location.offset += location.size;
   }
-  packs_.push_back({name, location.offset});
+  packs_.push_back({name, location.offset, is_unused});
   co_return {};
 }
 
 Task<Result<Buffer>> BlobStore::read_blob(Digest digest) {
-  if (!has_blob(digest)) {
-    co_return make_error(ErrorCode::kNotFound, "no pack of the target has digest={}",
-                         format_digest(digest));
+  std::vector<Location> locations;
+  if (has_blob(digest)) locations.push_back(locations_.at(digest));
+  if (const auto others = other_locations_.find(digest); others != other_locations_.end()) {
+    std::ranges::copy(others->second, std::back_inserter(locations));
   }
-  const Location location = locations_.at(digest);
-  const std::string path = get_path(kPackDirectory, packs_[location.pack_index].name);
+  Result<Buffer> plain = make_error(ErrorCode::kNotFound, "no pack of the target has digest={}",
+                                    format_digest(digest));
+  for (size_t index = 0; index < locations.size() && is_damaged_or_missing(plain); ++index) {
+    if (index > 0) spdlog::warn("reading another copy: {}", plain.error().message);
+    plain = co_await read_copy(digest, locations[index]);
+  }
+  co_return plain;
+}
+
+Task<Result<Buffer>> BlobStore::read_copy(Digest digest, Location location) {
+  const std::string path = get_object_path(kPackDirectory, packs_[location.pack_index].name);
   co_await repository_.admit_transfer(location.size);
   CAPFS_CO_ASSIGN_OR_RETURN(const Buffer stored_blob, co_await repository_.read_object(
                                                           path, {location.offset, location.size}));
@@ -150,10 +166,11 @@ Task<Result<void>> BlobStore::upload_open_pack() {
   packs_[pack.pack_index] = {name, pack.content.size()};
   written_bytes_ += pack.content.size();
   ++upload_count_;
-  Result<void> result =
-      co_await repository_.write_object(get_path(kPackDirectory, name), std::move(pack.content));
+  Result<void> result = co_await repository_.write_object(get_object_path(kPackDirectory, name),
+                                                          std::move(pack.content));
   if (result) {
-    result = co_await repository_.write_object(get_path(kIndexDirectory, name), std::move(index));
+    result =
+        co_await repository_.write_object(get_object_path(kIndexDirectory, name), std::move(index));
   }
   --upload_count_;
   upload_finished_.notify_all();
@@ -166,57 +183,107 @@ Task<Result<void>> BlobStore::flush_blobs() {
   for (const char* directory : {kIndexDirectory, kPackDirectory}) {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto names, co_await repository_.list_objects(directory));
     for (const Pack& pack : packs_) {
-      if (pack.name.empty() || std::ranges::binary_search(names, pack.name)) continue;
+      if (pack.is_unused || std::ranges::binary_search(names, pack.name)) continue;
       co_return make_error(ErrorCode::kNotFound, "{} was removed during the backup",
-                           get_path(directory, pack.name));
+                           get_object_path(directory, pack.name));
     }
   }
   co_return {};
 }
 
-Task<Result<void>> BlobStore::move_blob(Digest digest) {
+Task<Result<void>> BlobStore::copy_blob(Digest digest) {
   CAPFS_CO_ASSIGN_OR_RETURN(Buffer plain, co_await read_blob(digest));
   locations_.erase(digest);
   co_return co_await add_blob(digest, std::move(plain));
 }
 
-Task<Result<uint64_t>> BlobStore::remove_unused_blobs(const DigestSet* used_digests,
-                                                      RepositoryLock* lock) {
-  absl::erase_if(locations_,
-                 [&](const auto& entry) { return !used_digests->contains(entry.first); });
+Task<Result<void>> BlobStore::verify_copy(Digest digest) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await read_copy(digest, locations_.at(digest)));
+  co_return {};
+}
+
+Task<Result<void>> BlobStore::discard_damaged_copy(Digest digest) {
+  if (!has_blob(digest)) co_return {};
+  const Result<Buffer> plain = co_await read_copy(digest, locations_.at(digest));
+  if (is_damaged_or_missing(plain)) {
+    spdlog::warn("replacing a copy: {}", plain.error().message);
+    locations_.erase(digest);
+    co_return {};
+  }
+  CAPFS_CO_RETURN_IF_ERROR(plain);
+  co_return {};
+}
+
+Task<Result<void>> BlobStore::run_for_blobs(const DigestSet* digests, BlobStep step) {
+  const std::vector<Digest> sorted_digests = sort_digests(*digests);
+  co_return co_await repository_.run_for_each(
+      sorted_digests.size(), kReadWorkerCount,
+      [&](size_t index) { return (this->*step)(sorted_digests[index]); });
+}
+
+Task<Result<void>> BlobStore::compact_packs(const DigestSet* used_digests) {
+  const auto is_unused = [&](const auto& entry) { return !used_digests->contains(entry.first); };
+  absl::erase_if(locations_, is_unused);
+  absl::erase_if(other_locations_, is_unused);
+  lacks_used_blob_ = std::ranges::any_of(*used_digests, [&](const Digest& digest) {
+    return !has_blob(digest) && !other_locations_.contains(digest);
+  });
+  DigestSet duplicate_digests;
+  for (const auto& [digest, locations] : other_locations_) duplicate_digests.insert(digest);
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await run_for_blobs(&duplicate_digests, &BlobStore::discard_damaged_copy));
+
   std::vector<uint64_t> used_bytes(packs_.size());
   for (const auto& [digest, location] : locations_)
     used_bytes[location.pack_index] += location.size;
-  const auto is_sparse = [&](size_t index) { return 2 * used_bytes[index] < packs_[index].size; };
-  DigestSet moved_digests;
+  for (size_t index = 0; index < packs_.size(); ++index) {
+    if (2 * used_bytes[index] < packs_[index].size) packs_[index].is_unused = true;
+  }
+  DigestSet copied_digests = std::move(duplicate_digests);
+  absl::erase_if(copied_digests, [&](const Digest& digest) { return has_blob(digest); });
   for (const auto& [digest, location] : locations_) {
-    if (is_sparse(location.pack_index)) moved_digests.insert(digest);
+    if (packs_[location.pack_index].is_unused) copied_digests.insert(digest);
   }
-  const std::vector<Digest> digests = sort_digests(moved_digests);
-  CAPFS_CO_RETURN_IF_ERROR(co_await repository_.run_for_each(
-      digests.size(), kReadWorkerCount, [&](size_t index) { return move_blob(digests[index]); }));
+  const uint64_t old_written_bytes = written_bytes_;
+  CAPFS_CO_RETURN_IF_ERROR(co_await run_for_blobs(&copied_digests, &BlobStore::copy_blob));
   CAPFS_CO_RETURN_IF_ERROR(co_await flush_blobs());
-
-  uint64_t freed_bytes = 0;
-  for (size_t index = 0; index < used_bytes.size(); ++index) {
-    if (is_sparse(index)) freed_bytes += std::exchange(packs_[index], {}).size - used_bytes[index];
-  }
-  CAPFS_CO_RETURN_IF_ERROR(co_await remove_unlisted_packs(lock));
-  co_return freed_bytes;
+  compacted_bytes_ = written_bytes_ - old_written_bytes;
+  co_return co_await run_for_blobs(&copied_digests, &BlobStore::verify_copy);
 }
 
 // Also removes what interrupted commands have left.
-Task<Result<void>> BlobStore::remove_unlisted_packs(RepositoryLock* lock) {
+Task<Result<uint64_t>> BlobStore::remove_unused_packs(RepositoryLock* lock) {
   std::set<std::string> kept_names = damaged_index_names_;
-  for (const Pack& pack : packs_) kept_names.insert(pack.name);
-  for (const char* directory : {kIndexDirectory, kPackDirectory}) {
+  std::set<std::string> removed_names;
+  uint64_t removed_bytes = 0;
+  for (const Pack& pack : packs_) {
+    (pack.is_unused ? removed_names : kept_names).insert(pack.name);
+    if (pack.is_unused) removed_bytes += pack.size;
+  }
+  for (const char* directory : {kIndexDirectory, kPackDirectory, kRemovalDirectory}) {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto names, co_await repository_.list_objects(directory));
     for (const std::string& name : names) {
-      if (kept_names.contains(name) || !is_content_name(name.substr(0, name.rfind(".tmp"))))
-        continue;
-      CAPFS_CO_RETURN_IF_ERROR(co_await lock->check_lock());
-      CAPFS_CO_RETURN_IF_ERROR(co_await repository_.remove_object(get_path(directory, name)));
+      if (is_content_name(name)) {
+        // A pack without its index may have the missing blob, and so may an index's absent pack.
+        if (!lacks_used_blob_ && !kept_names.contains(name)) removed_names.insert(name);
+      } else if (is_content_name(name.substr(0, name.rfind(".tmp")))) {
+        CAPFS_CO_RETURN_IF_ERROR(co_await lock->remove_object(get_object_path(directory, name)));
+      }
     }
+  }
+  const std::vector<std::string> names(removed_names.begin(), removed_names.end());
+  CAPFS_CO_RETURN_IF_ERROR(co_await repository_.run_for_each(
+      names.size(), kMaxUploadCount,
+      [&](size_t index) { return remove_pack(lock, names[index]); }));
+  co_return removed_bytes - std::min(removed_bytes, compacted_bytes_);
+}
+
+// The announcement precedes the check of the lock, so no later writer relies on the pack.
+Task<Result<void>> BlobStore::remove_pack(RepositoryLock* lock, std::string name) {
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await repository_.write_object(get_object_path(kRemovalDirectory, name), ""));
+  for (const char* directory : {kIndexDirectory, kPackDirectory, kRemovalDirectory}) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await lock->remove_object(get_object_path(directory, name)));
   }
   co_return {};
 }

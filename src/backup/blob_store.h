@@ -12,6 +12,9 @@ namespace capfs {
 
 using DigestSet = absl::flat_hash_set<Digest>;
 
+// For a result of BlobStore::read_blob().
+bool is_damaged_or_missing(const Result<Buffer>& blob);
+
 // The blobs of a repository by digest, stored in packs. Keeps the location of each in memory.
 // `repository` must outlive it.
 class BlobStore {
@@ -21,9 +24,10 @@ class BlobStore {
 
   // Call once, first. The blobs of a missing pack, or of one with a damaged index, are absent.
   Task<Result<void>> load_indexes();
+  // True if a new backup may reference the blob.
   bool has_blob(const Digest& digest) const { return locations_.contains(digest); }
 
-  // Returns the plain bytes, verified against `digest`. Fails with kNotFound or kCorrupt.
+  // Returns the plain bytes of an intact copy. Fails with kNotFound or kCorrupt.
   Task<Result<Buffer>> read_blob(Digest digest);
   // Returns `digests` in the order of their storage, the absent ones first.
   std::vector<Digest> sort_digests(const DigestSet& digests) const;
@@ -34,9 +38,12 @@ class BlobStore {
   Task<Result<void>> flush_blobs();
   uint64_t get_written_bytes() const { return written_bytes_; }
 
-  // Removes the packs without a blob of `used_digests`, and rewrites those that are less than half
-  // used. Returns the size of the removed packs less that of the new ones.
-  Task<Result<uint64_t>> remove_unused_blobs(const DigestSet* used_digests, RepositoryLock* lock);
+  // The first step of a pruning, which removes nothing. Copies the blobs of `used_digests` out of
+  // the packs that are less than half used, and verifies each blob whose other copy will be
+  // removed.
+  Task<Result<void>> compact_packs(const DigestSet* used_digests);
+  // The second step. Returns the size of the removed packs less that of the new ones.
+  Task<Result<uint64_t>> remove_unused_packs(RepositoryLock* lock);
 
  private:
   struct Location {
@@ -45,8 +52,9 @@ class BlobStore {
     uint32_t size = 0;
   };
   struct Pack {
-    std::string name;  // Empty for a removed pack, and for the open one.
+    std::string name;  // Empty for the open pack.
     uint64_t size = 0;
+    bool is_unused = false;  // It may disappear at any time, so `locations_` does not name it.
   };
   struct OpenPack {
     uint32_t pack_index = 0;
@@ -55,16 +63,26 @@ class BlobStore {
     std::string content;
   };
 
+  using BlobStep = Task<Result<void>> (BlobStore::*)(Digest);
+
   Task<Result<void>> load_index(std::string name);
   Task<Result<void>> append_blob(Digest digest, std::string stored_blob);
   Task<Result<void>> upload_open_pack();
-  Task<Result<void>> move_blob(Digest digest);
-  Task<Result<void>> remove_unlisted_packs(RepositoryLock* lock);
+  Task<Result<Buffer>> read_copy(Digest digest, Location location);
+  Task<Result<void>> run_for_blobs(const DigestSet* digests, BlobStep step);
+  Task<Result<void>> copy_blob(Digest digest);
+  Task<Result<void>> verify_copy(Digest digest);
+  Task<Result<void>> discard_damaged_copy(Digest digest);
+  Task<Result<void>> remove_pack(RepositoryLock* lock, std::string name);
 
   Repository& repository_;
   std::vector<Pack> packs_;
   absl::flat_hash_map<Digest, Location> locations_;
+  absl::flat_hash_map<Digest, std::vector<Location>> other_locations_;
   std::set<std::string> damaged_index_names_;
+  std::vector<std::string> announced_removals_;  // Sorted names of packs.
+  bool lacks_used_blob_ = false;
+  uint64_t compacted_bytes_ = 0;
   std::optional<OpenPack> open_pack_;
   size_t upload_count_ = 0;
   Condition upload_finished_;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "backup/catalog.h"
+#include "backup/data_restore.h"
 #include "base/backoff.h"
 #include "base/text.h"
 #include "client/chunk_io/chunk_io.h"
@@ -83,6 +84,7 @@ class BackupAttempt {
         *manifest_.mutable_source(),
         co_await export_namespace(&administrator_, backup_id_, /*holds_chunks=*/true,
                                   std::bind_front(&BackupAttempt::add_page, this)));
+    manifest_.set_root_incarnation(manifest_.source().map().incarnation());
     manifest_.mutable_source()->clear_map();
     for (auto& [shard_id, writer] : writers_) {
       CAPFS_CO_RETURN_IF_ERROR(co_await writer.finish_pages(&manifest_));
@@ -186,6 +188,34 @@ Task<Result<uint32_t>> select_number(Repository* repository, std::string cluster
                        escape_bytes(manifest.source().cluster_id()), cluster_id);
 }
 
+// A restore takes the newest backup, which must not be that of a rebuilt cluster without the files.
+Task<Result<void>> check_recovery_is_finished(Repository* repository, BlobStore* blobs,
+                                              const proto::DataBackupManifest* manifest) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto backups, co_await repository->list_backups());
+  if (backups.empty()) co_return {};
+  CAPFS_CO_ASSIGN_OR_RETURN(const bool is_own, co_await has_same_incarnation(
+                                                   repository, blobs, backups.back(), manifest));
+  if (is_own) co_return {};
+  CatalogReader catalog(repository->get_loop(), *blobs, *manifest);
+  bool has_entry = false;
+  bool has_unfinished_restore = false;
+  std::optional<int> page_index;
+  do {
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto batch,
+                              co_await catalog.read_entries(kRootInodeId, page_index));
+    for (const proto::BackupRecords::Entry& record : batch.records) {
+      has_entry = true;
+      has_unfinished_restore |= record.entry().name().starts_with(kRestoreDirectoryPrefix);
+    }
+    page_index = batch.next_page_index;
+  } while (page_index);
+  if (has_entry && !has_unfinished_restore) co_return {};
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "backup {} is of another incarnation of the file system, and this one {}; "
+                       "finish `capfs backup restore` first, or use another target",
+                       backups.back().number, has_entry ? "has an unfinished restore" : "is empty");
+}
+
 Task<Result<DataBackupResult>> write_locked_backup(Repository* repository, RepositoryLock* lock,
                                                    Administrator* administrator,
                                                    DataBackupOptions options,
@@ -209,12 +239,14 @@ Task<Result<DataBackupResult>> write_locked_backup(Repository* repository, Repos
     co_await sleep_for(repository->get_loop(), backoff.take_delay());
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await blobs.flush_blobs());
-  CAPFS_CO_RETURN_IF_ERROR(co_await lock->check_lock());
-  CAPFS_CO_RETURN_IF_ERROR(co_await repository->write_manifest(result.number, result.manifest));
+  CAPFS_CO_RETURN_IF_ERROR(
+      co_await check_recovery_is_finished(repository, &blobs, &result.manifest));
+  CAPFS_CO_RETURN_IF_ERROR(co_await lock->publish_manifest(result.number, &result.manifest));
   result.written_bytes = blobs.get_written_bytes();
   if (options.kept_count && result.manifest.lost_digests().empty()) {
     *progress = {.phase = "Pruning"};
-    result.pruning = co_await prune_backups(repository, &blobs, lock, *options.kept_count);
+    result.pruning =
+        co_await prune_backups(repository, &blobs, lock, &result.manifest, *options.kept_count);
   }
   co_return result;
 }

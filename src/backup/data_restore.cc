@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "backup/tree_comparison.h"
 #include "base/text.h"
 #include "protocol/entry_name.h"
 
@@ -79,7 +80,8 @@ class StagedRestore {
     const std::string identity =
         fmt::format("{} {} {}", catalog_.get_manifest().source().backup_id(), saved_.inode_id(),
                     format_path(request_.destination));
-    staging_location_ = {parent_id, ".capfs-restore-" + get_content_name(identity).substr(0, 16)};
+    staging_location_ = {parent_id,
+                         kRestoreDirectoryPrefix + get_content_name(identity).substr(0, 16)};
     co_return {};
   }
 
@@ -149,7 +151,14 @@ class StagedRestore {
     request.lock.set_end(kUnboundedEnd);
     CAPFS_CO_RETURN_IF_ERROR(co_await client_.set_lock(std::move(request)));
     const EntryLocation completion{staging_.inode_id(), kCompletionName};
-    CAPFS_CO_ASSIGN_OR_RETURN(const auto marker, co_await find_entry(&client_, completion));
+    CAPFS_CO_ASSIGN_OR_RETURN(auto marker, co_await find_entry(&client_, completion));
+    if (marker) {
+      CAPFS_CO_ASSIGN_OR_RETURN(const bool is_whole, co_await compare_earlier_result());
+      if (!is_whole) {
+        CAPFS_CO_RETURN_IF_ERROR(co_await remove_entry(&client_, completion));
+        marker.reset();
+      }
+    }
     if (!marker) {
       CAPFS_CO_RETURN_IF_ERROR(co_await check_destination());
       CAPFS_CO_RETURN_IF_ERROR(co_await build_tree());
@@ -157,6 +166,9 @@ class StagedRestore {
       CAPFS_CO_RETURN_IF_ERROR(co_await ensure_private_entry(completion, S_IFIFO));
     }
     CAPFS_CO_RETURN_IF_ERROR(co_await publish_tree());
+    if (is_restoring_root() && has_lost_creates(catalog_, saved_)) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await mark_lost_creates(&client_, kRootInodeId, saved_));
+    }
     for (const char* name : {kLockName, kCompletionName}) {
       CAPFS_CO_RETURN_IF_ERROR(co_await remove_entry(&client_, {staging_.inode_id(), name}));
     }
@@ -169,6 +181,23 @@ class StagedRestore {
     proto::QuotaLimits limits = saved_.directory_quota().limits();
     limits.set_path("/");
     co_return co_await set_quota_(kRootInodeId, std::move(limits));
+  }
+
+  // An interrupted restore has published a part of its tree, which anyone may have changed since.
+  Task<Result<bool>> compare_earlier_result() {
+    progress_ = {.phase = "Comparing"};
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto tree,
+                              co_await find_entry(&client_, {staging_.inode_id(), kTreeName}));
+    TreeComparison comparison(repository_, catalog_, client_, progress_);
+    if (is_restoring_root()) {
+      std::vector<InodeId> directory_ids{kRootInodeId};
+      if (tree) directory_ids.insert(directory_ids.begin(), tree->inode_id());
+      co_return co_await comparison.compare_directory(saved_.inode_id(), directory_ids);
+    }
+    co_return co_await comparison.compare_tree(
+        saved_.inode_id(),
+        tree ? EntryLocation{staging_.inode_id(), kTreeName}
+             : EntryLocation{staging_location_.parent_id, request_.destination.back()});
   }
 
   Task<Result<void>> build_tree() {
@@ -194,14 +223,14 @@ class StagedRestore {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto tree, co_await find_entry(&client_, location));
     if (!tree) co_return {};
     if (!is_restoring_root()) {
-      co_return co_await move_entry(location, tree->inode_id(), request_.destination.back());
+      co_return co_await move_entry(location, request_.destination.back());
     }
     for (bool is_finished = false; !is_finished;) {
       CAPFS_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
                                 co_await client_.read_directory(tree->inode_id(), ""));
       for (const proto::DirectoryEntry& entry : page.entries) {
         CAPFS_CO_RETURN_IF_ERROR(
-            co_await move_entry({tree->inode_id(), entry.name()}, entry.inode_id(), entry.name()));
+            co_await move_entry({tree->inode_id(), entry.name()}, entry.name()));
       }
       is_finished = page.is_last_page;
     }
@@ -209,7 +238,7 @@ class StagedRestore {
     co_return co_await remove_entry(&client_, location, /*is_directory=*/true);
   }
 
-  Task<Result<void>> move_entry(EntryLocation source, InodeId inode_id, std::string name) {
+  Task<Result<void>> move_entry(EntryLocation source, std::string name) {
     const EntryLocation destination{staging_location_.parent_id, std::move(name)};
     proto::RenameOperation operation;
     operation.set_source_parent_id(source.parent_id);
@@ -217,16 +246,8 @@ class StagedRestore {
     operation.set_destination_parent_id(destination.parent_id);
     operation.set_destination_name(destination.name);
     operation.set_mode(proto::RenameOperation::NO_REPLACE);
-    const Result<void> result = co_await client_.rename(std::move(operation));
-    if (result) co_return {};
-    // An incomplete file cannot be renamed, so it is linked and removed.
-    CAPFS_CO_ASSIGN_OR_RETURN(const auto existing, co_await find_entry(&client_, destination));
-    if (!existing || existing->inode_id() != inode_id) {
-      CAPFS_CO_ASSIGN_OR_RETURN(const auto current, co_await client_.get_attributes(inode_id));
-      if (current.attributes.incomplete_ranges().empty()) co_return result;
-      CAPFS_CO_RETURN_IF_ERROR(co_await link_entry(&client_, destination, inode_id));
-    }
-    co_return co_await remove_entry(&client_, source);
+    operation.set_permits_incomplete_source(true);
+    co_return co_await client_.rename(std::move(operation));
   }
 
   Repository& repository_;

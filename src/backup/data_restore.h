@@ -4,6 +4,9 @@
 
 namespace capfs {
 
+// Starts the name of the directory in which a restore builds its tree.
+inline constexpr const char* kRestoreDirectoryPrefix = ".capfs-restore-";
+
 // The components of a path from the root of the file system. The root has none.
 using PathComponents = std::vector<std::string>;
 

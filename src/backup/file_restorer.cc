@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "protocol/entry_name.h"
 #include "protocol/extent_map.h"
+#include "protocol/new_inode.h"
 
 namespace capfs {
 namespace {
@@ -75,6 +77,35 @@ Task<Result<void>> restore_attributes(Client* client, InodeId inode_id, proto::A
   co_return {};
 }
 
+bool has_lost_creates(const CatalogReader& catalog, const proto::Attributes& directory) {
+  return !directory.incomplete_ranges().empty() ||
+         std::ranges::binary_search(catalog.get_manifest().batch_directory_ids(),
+                                    directory.inode_id());
+}
+
+bool is_lost_creates_marker(std::string_view name, const proto::Attributes& inode) {
+  return name == kLostCreatesName && S_ISREG(inode.mode()) && inode.parent_id() != 0 &&
+         inode.allocated_bytes() == 0;
+}
+
+Task<Result<void>> mark_lost_creates(Client* client, InodeId directory_id,
+                                     proto::Attributes saved) {
+  saved.set_inode_id(directory_id);
+  const Result<EntryResult> marker = co_await client->create(make_lost_creates_marker(saved));
+  if (has_error(marker, ErrorCode::kAlreadyExists)) co_return {};
+  CAPFS_CO_RETURN_IF_ERROR(marker);
+  client->finish_creation(marker->attributes.value().inode_id());
+  co_return {};
+}
+
+bool has_saved_size_and_time(const proto::Attributes& file, const proto::Attributes& saved) {
+  const auto get_version = [](const proto::Attributes& inode) {
+    return std::tuple(inode.size(), inode.modification_time().seconds(),
+                      inode.modification_time().nanoseconds());
+  };
+  return get_version(file) == get_version(saved);
+}
+
 FileRestorer::FileRestorer(Repository& repository, BlobStore& blobs, CatalogReader& catalog,
                            Client& client, BackupProgress& progress)
     : repository_(repository),
@@ -119,11 +150,8 @@ Task<Result<bool>> FileRestorer::is_restored(InodeId inode_id, const proto::Attr
   if (has_error(file, ErrorCode::kLostWrite)) co_return false;
   CAPFS_CO_RETURN_IF_ERROR(file);
   client_.close(file->handle);
-  const auto get_version = [](const proto::Attributes& inode) {
-    return std::tuple(inode.size(), inode.modification_time().seconds(),
-                      inode.modification_time().nanoseconds(), inode.incomplete_ranges_size());
-  };
-  co_return get_version(file->attributes) == get_version(*saved);
+  co_return file->attributes.incomplete_ranges().empty() &&
+      has_saved_size_and_time(file->attributes, *saved);
 }
 
 Task<Result<void>> FileRestorer::write_content(FileHandle handle, const proto::Attributes* saved) {
@@ -147,8 +175,11 @@ Task<Result<void>> FileRestorer::write_content(FileHandle handle, const proto::A
   if (file.size != saved->size()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await client_.allocate({.handle = handle, .size = saved->size()}));
   }
-  // `capfs recover` accepts the size of a file without data only if it was synced.
-  if (file.incomplete_ranges.empty() || saved->is_synced()) {
+  // `capfs recover` accepts the holes of a file only if it was synced.
+  const bool has_synced_holes = (saved->is_synced() || saved->allocated_bytes() > 0) &&
+                                !saved->has_unsynced_hole_offset() &&
+                                file.incomplete_ranges == RangeSet(saved->incomplete_ranges());
+  if (file.incomplete_ranges.empty() || has_synced_holes) {
     CAPFS_CO_RETURN_IF_ERROR(co_await client_.sync(handle));
   }
   if (file.incomplete_ranges.empty()) co_return {};

@@ -23,6 +23,13 @@ Task<Result<void>> remove_entry(Client* client, EntryLocation location, bool is_
 // Sets the extended attributes and the policy, and then the owner, the mode and the times.
 Task<Result<void>> restore_attributes(Client* client, InodeId inode_id, proto::Attributes saved);
 
+// For the inodes of a backup.
+bool has_lost_creates(const CatalogReader& catalog, const proto::Attributes& directory);
+bool is_lost_creates_marker(std::string_view name, const proto::Attributes& inode);
+// Makes the directory incomplete, unless it has the marker's name.
+Task<Result<void>> mark_lost_creates(Client* client, InodeId directory_id, proto::Attributes saved);
+bool has_saved_size_and_time(const proto::Attributes& file, const proto::Attributes& saved);
+
 // Restores the inodes that are not directories. The constructor's arguments must outlive it.
 class FileRestorer {
  public:

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "backup/catalog.h"
 
@@ -61,7 +62,7 @@ class BlobUsage {
 Task<Result<void>> verify_blob(BlobStore* blobs, Digest digest, BackupProgress* progress,
                                size_t* fault_count) {
   const Result<Buffer> plain = co_await blobs->read_blob(digest);
-  if (has_error(plain, ErrorCode::kCorrupt) || has_error(plain, ErrorCode::kNotFound)) {
+  if (is_damaged_or_missing(plain)) {
     if (++*fault_count <= kMaxLoggedFaultCount) spdlog::error("{}", plain.error().message);
     co_return {};
   }
@@ -94,22 +95,52 @@ Task<Result<void>> verify_data_backups(Repository* repository, std::vector<Store
       fault_count, digests.size());
 }
 
+Task<Result<bool>> has_same_incarnation(Repository* repository, BlobStore* blobs,
+                                        StoredBackup backup,
+                                        const proto::DataBackupManifest* current) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto manifest, co_await repository->read_manifest(backup));
+  if (manifest.root_incarnation() != 0) {
+    co_return manifest.root_incarnation() == current->root_incarnation();
+  }
+  // Format version 3. The root's access time is that of the file system's creation, unless a
+  // program or a finished restore has set it.
+  CatalogReader old_catalog(repository->get_loop(), *blobs, manifest);
+  CatalogReader catalog(repository->get_loop(), *blobs, *current);
+  const Result<proto::Attributes> old_root = co_await old_catalog.read_inode(kRootInodeId);
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto root, co_await catalog.read_inode(kRootInodeId));
+  co_return old_root &&
+      old_root->access_time().SerializeAsString() == root.access_time().SerializeAsString();
+}
+
 Task<Result<PruningResult>> prune_backups(Repository* repository, BlobStore* blobs,
-                                          RepositoryLock* lock, uint32_t kept_count) {
+                                          RepositoryLock* lock,
+                                          const proto::DataBackupManifest* current,
+                                          uint32_t kept_count) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto backups, co_await repository->list_backups());
-  PruningResult result{.removed_count =
-                           backups.size() - std::min<size_t>(backups.size(), kept_count)};
+  PruningResult result;
   BlobUsage usage(*repository, *blobs);
-  for (size_t index = result.removed_count; index < backups.size(); ++index) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await usage.add_backup(backups[index]));
+  std::vector<StoredBackup> removed_backups;
+  size_t own_count = 0;
+  for (const StoredBackup& backup : std::views::reverse(backups)) {
+    Result<bool> is_own = co_await has_same_incarnation(repository, blobs, backup, current);
+    // Nothing can be restored from a damaged manifest.
+    if (has_error(is_own, ErrorCode::kCorrupt)) is_own = true;
+    CAPFS_CO_RETURN_IF_ERROR(is_own);
+    if (!*is_own) ++result.foreign_count;
+    if (*is_own && ++own_count > kept_count) {
+      removed_backups.push_back(backup);
+    } else if (const Result<void> added = co_await usage.add_backup(backup); !added) {
+      co_return make_error(added.error().code, "nothing was pruned, because {} is unreadable: {}",
+                           backup.object_name, added.error().message);
+    }
   }
+  CAPFS_CO_RETURN_IF_ERROR(co_await blobs->compact_packs(&usage.digests));
   // First the manifests, so that an interruption leaves only complete backups.
-  for (size_t index = 0; index < result.removed_count; ++index) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await lock->check_lock());
-    CAPFS_CO_RETURN_IF_ERROR(co_await repository->remove_object(backups[index].object_name));
+  for (const StoredBackup& backup : std::views::reverse(removed_backups)) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await lock->remove_object(backup.object_name));
   }
-  CAPFS_CO_ASSIGN_OR_RETURN(result.freed_bytes,
-                            co_await blobs->remove_unused_blobs(&usage.digests, lock));
+  result.removed_count = removed_backups.size();
+  CAPFS_CO_ASSIGN_OR_RETURN(result.freed_bytes, co_await blobs->remove_unused_packs(lock));
   co_return result;
 }
 

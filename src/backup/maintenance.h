@@ -11,14 +11,22 @@ namespace capfs {
 Task<Result<void>> verify_data_backups(Repository* repository, std::vector<StoredBackup> backups,
                                        BackupProgress* progress);
 
+// False unless `backup` is certainly of the same incarnation of the file system as `current`.
+Task<Result<bool>> has_same_incarnation(Repository* repository, BlobStore* blobs,
+                                        StoredBackup backup,
+                                        const proto::DataBackupManifest* current);
+
 struct PruningResult {
   size_t removed_count = 0;
+  size_t foreign_count = 0;  // The backups of other incarnations.
   uint64_t freed_bytes = 0;
 };
 
-// Removes all but the newest `kept_count` backups, and the blobs that only those have used. Removes
-// nothing if the catalog of a kept backup is unreadable.
+// Removes all but the newest `kept_count` backups of the incarnation of `current`, and the blobs
+// that only those have used. Removes nothing if the catalog of a kept backup is unreadable.
 Task<Result<PruningResult>> prune_backups(Repository* repository, BlobStore* blobs,
-                                          RepositoryLock* lock, uint32_t kept_count);
+                                          RepositoryLock* lock,
+                                          const proto::DataBackupManifest* current,
+                                          uint32_t kept_count);
 
 }  // namespace capfs

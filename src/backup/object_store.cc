@@ -15,7 +15,8 @@ class DirectoryStore final : public ObjectStore {
  public:
   explicit DirectoryStore(Disk& disk) : disk_(disk) {}
 
-  Result<void> write_object(const std::string& name, std::string_view content) override {
+  Result<void> write_object(const std::string& name, std::string_view content,
+                            const Precondition& precondition) override {
     const std::string directory = get_directory(name);
     if (!directory.empty()) {
       CAPFS_RETURN_IF_ERROR(disk_.create_directory(directory));
@@ -26,6 +27,7 @@ class DirectoryStore final : public ObjectStore {
                            disk_.open_file(temporary_name, OpenMode::kCreateEmpty));
     CAPFS_RETURN_IF_ERROR(file->write(0, std::array{content}));
     CAPFS_RETURN_IF_ERROR(file->sync());
+    if (precondition) CAPFS_RETURN_IF_ERROR(precondition());
     CAPFS_RETURN_IF_ERROR(disk_.rename(temporary_name, name));
     return disk_.sync_directory(directory);
   }
@@ -44,7 +46,8 @@ class DirectoryStore final : public ObjectStore {
     return names;
   }
 
-  Result<void> remove_object(const std::string& name) override {
+  Result<void> remove_object(const std::string& name, const Precondition& precondition) override {
+    if (precondition) CAPFS_RETURN_IF_ERROR(precondition());
     const Result<void> result = disk_.remove(name);
     if (has_error(result, ErrorCode::kNotFound)) return {};
     CAPFS_RETURN_IF_ERROR(result);
@@ -67,7 +70,7 @@ Result<void> copy_objects(ObjectStore& source, ObjectStore& destination,
   std::ranges::partition(names, [&](const std::string& name) { return name != last_name; });
   for (const std::string& name : names) {
     CAPFS_ASSIGN_OR_RETURN(const Buffer content, source.read_object(name, {}));
-    CAPFS_RETURN_IF_ERROR(destination.write_object(name, content.get_view()));
+    CAPFS_RETURN_IF_ERROR(destination.write_object(name, content.get_view(), nullptr));
   }
   return {};
 }

@@ -25,7 +25,21 @@ Task<> run_worker(IndexedWork* work) {
   }
 }
 
+Result<void> check_lock_object(ObjectStore& store, const std::string& lock_path) {
+  if (lock_path.empty()) return {};
+  const Result<Buffer> content = store.read_object(lock_path, {});
+  if (has_error(content, ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kBusy, "another backup has taken over the lock of the target");
+  }
+  CAPFS_RETURN_IF_ERROR(content);
+  return {};
+}
+
 }  // namespace
+
+std::string get_object_path(std::string_view directory, std::string_view name) {
+  return fmt::format("{}/{}", directory, name);
+}
 
 std::string get_content_name(std::string_view content) {
   const Sha256 hash = compute_sha256(content);
@@ -36,10 +50,13 @@ bool is_content_name(std::string_view name) {
   return name.size() == 2 * sizeof(Sha256) && std::ranges::all_of(name, absl::ascii_isxdigit);
 }
 
-Task<Result<void>> Repository::write_object(std::string name, std::string content) {
+Task<Result<void>> Repository::write_object(std::string name, std::string content,
+                                            std::string lock_path) {
   return run_offloaded(loop_, WorkKind::kDisk,
-                       [store = store_, name = std::move(name), content = std::move(content)] {
-                         return store->write_object(name, content);
+                       [store = store_, name = std::move(name), content = std::move(content),
+                        lock_path = std::move(lock_path)] {
+                         return store->write_object(
+                             name, content, [&] { return check_lock_object(*store, lock_path); });
                        });
 }
 
@@ -55,9 +72,17 @@ Task<Result<std::vector<std::string>>> Repository::list_objects(std::string dire
   });
 }
 
-Task<Result<void>> Repository::remove_object(std::string name) {
-  return run_offloaded(loop_, WorkKind::kDisk, [store = store_, name = std::move(name)] {
-    return store->remove_object(name);
+Task<Result<void>> Repository::remove_object(std::string name, std::string lock_path) {
+  return run_offloaded(loop_, WorkKind::kDisk,
+                       [store = store_, name = std::move(name), lock_path = std::move(lock_path)] {
+                         return store->remove_object(
+                             name, [&] { return check_lock_object(*store, lock_path); });
+                       });
+}
+
+Task<Result<void>> Repository::check_lock(std::string lock_path) {
+  return run_offloaded(loop_, WorkKind::kDisk, [store = store_, lock_path = std::move(lock_path)] {
+    return check_lock_object(*store, lock_path);
   });
 }
 
@@ -77,10 +102,11 @@ Task<Result<Message>> Repository::read_message(std::string name) {
       !message.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
     co_return make_error(ErrorCode::kCorrupt, "{} is damaged: it does not match its SHA-256", name);
   }
-  if (message.format_version() != kRepositoryFormatVersion) {
-    co_return make_error(ErrorCode::kNotSupported,
-                         "{}: format_version={}, but this program reads {}", name,
-                         message.format_version(), kRepositoryFormatVersion);
+  if (message.format_version() < kOldestRepositoryFormatVersion ||
+      message.format_version() > kRepositoryFormatVersion) {
+    co_return make_error(
+        ErrorCode::kNotSupported, "{}: format_version={}, but this program reads {} to {}", name,
+        message.format_version(), kOldestRepositoryFormatVersion, kRepositoryFormatVersion);
   }
   co_return message;
 }
@@ -90,13 +116,16 @@ template Task<Result<proto::DataBackupManifest>> Repository::read_message(std::s
 
 Task<Result<std::vector<StoredBackup>>> Repository::list_backups() {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto names, co_await list_objects(kManifestDirectory));
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto cancelled_names,
+                            co_await list_objects(kCancellationDirectory));
   std::vector<StoredBackup> backups;
   for (const std::string& name : names) {
     const size_t separator_index = name.find('-');
     uint32_t number = 0;
     if (absl::SimpleAtoi(name.substr(0, separator_index), &number) &&
-        is_content_name(name.substr(separator_index + 1))) {
-      backups.push_back({number, fmt::format("{}/{}", kManifestDirectory, name)});
+        is_content_name(name.substr(separator_index + 1)) &&
+        !std::ranges::binary_search(cancelled_names, name)) {
+      backups.push_back({number, get_object_path(kManifestDirectory, name)});
     }
   }
   std::ranges::sort(backups, {}, &StoredBackup::number);
@@ -113,13 +142,6 @@ Task<Result<StoredBackup>> Repository::find_backup(std::optional<uint32_t> numbe
   if (backup != backups.end()) co_return *backup;
   co_return make_error(ErrorCode::kNotFound, "the target has no backup {}; see `capfs backup list`",
                        number.value_or(0));
-}
-
-Task<Result<void>> Repository::write_manifest(uint32_t number,
-                                              const proto::DataBackupManifest& manifest) {
-  std::string content = manifest.SerializeAsString();
-  std::string name = fmt::format("{}/{}-{}", kManifestDirectory, number, get_content_name(content));
-  return write_object(std::move(name), std::move(content));
 }
 
 Task<Result<void>> Repository::run_for_each(size_t count, size_t worker_count,

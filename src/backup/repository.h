@@ -10,8 +10,10 @@
 namespace capfs {
 
 // Follows the versions of backups without data.
-inline constexpr uint32_t kRepositoryFormatVersion = 3;
+inline constexpr uint32_t kOldestRepositoryFormatVersion = 3;
+inline constexpr uint32_t kRepositoryFormatVersion = 4;
 inline constexpr const char* kManifestDirectory = "manifests";
+inline constexpr const char* kCancellationDirectory = "cancellations";
 
 struct StoredBackup {
   uint32_t number = 0;  // From 1, in the order of creation.
@@ -28,11 +30,14 @@ class Repository {
 
   EventLoop& get_loop() { return loop_; }
 
-  // As in ObjectStore.
-  Task<Result<void>> write_object(std::string name, std::string content);
+  // As in ObjectStore. With a `lock_path`, a change fails with kBusy once that object is absent.
+  Task<Result<void>> write_object(std::string name, std::string content,
+                                  std::string lock_path = "");
   Task<Result<Buffer>> read_object(std::string name, ObjectStore::Range range = {});
   Task<Result<std::vector<std::string>>> list_objects(std::string directory);
-  Task<Result<void>> remove_object(std::string name);
+  Task<Result<void>> remove_object(std::string name, std::string lock_path = "");
+  // Fails with kBusy if the object is absent.
+  Task<Result<void>> check_lock(std::string lock_path);
 
   // Waits until the rate limit admits `byte_count` further bytes.
   Task<> admit_transfer(uint64_t byte_count);
@@ -42,14 +47,13 @@ class Repository {
   template <typename Message>
   Task<Result<Message>> read_message(std::string name);
 
-  // The oldest first.
+  // The oldest first. Omits cancelled manifests.
   Task<Result<std::vector<StoredBackup>>> list_backups();
   // By default the newest. Fails with kNotFound.
   Task<Result<StoredBackup>> find_backup(std::optional<uint32_t> number);
   Task<Result<proto::DataBackupManifest>> read_manifest(const StoredBackup& backup) {
     return read_message<proto::DataBackupManifest>(backup.object_name);
   }
-  Task<Result<void>> write_manifest(uint32_t number, const proto::DataBackupManifest& manifest);
 
   // Calls `run` for each index below `count`, at most `worker_count` at a time. Starts no further
   // call after an error.
@@ -66,5 +70,6 @@ class Repository {
 // Returns the SHA-256 of `content` in hexadecimal.
 std::string get_content_name(std::string_view content);
 bool is_content_name(std::string_view name);
+std::string get_object_path(std::string_view directory, std::string_view name);
 
 }  // namespace capfs

@@ -2,17 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace capfs {
 namespace {
 
 constexpr const char* kLockDirectory = "locks";
+constexpr const char* kPublicationDirectory = "publications";
 constexpr const char* kHeartbeatName = "locks/heartbeat";
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kHeartbeatTimeout = 15s;
 
-std::string get_lock_path(const std::string& name) {
-  return fmt::format("{}/{}", kLockDirectory, name);
-}
+std::string get_lock_path(const std::string& name) { return get_object_path(kLockDirectory, name); }
 
 }  // namespace
 
@@ -32,15 +33,50 @@ Task<Result<void>> RepositoryLock::acquire_lock() {
     CAPFS_CO_RETURN_IF_ERROR(co_await repository_.remove_object(get_lock_path(name)));
   }
   tasks_.spawn(send_heartbeats());
-  co_return co_await check_lock();
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_lock());
+  co_return co_await cancel_unfinished_manifests();
 }
 
 Task<Result<void>> RepositoryLock::check_lock() {
-  const Result<Buffer> content = co_await repository_.read_object(get_lock_path(name_));
-  if (has_error(content, ErrorCode::kNotFound)) {
-    co_return make_error(ErrorCode::kBusy, "another backup has taken over the lock of the target");
+  return repository_.check_lock(get_lock_path(name_));
+}
+
+Task<Result<void>> RepositoryLock::remove_object(std::string name) {
+  return repository_.remove_object(std::move(name), get_lock_path(name_));
+}
+
+// The announcement precedes the check of the lock, so the next writer lists it.
+Task<Result<void>> RepositoryLock::publish_manifest(uint32_t number,
+                                                    const proto::DataBackupManifest* manifest) {
+  std::string content = manifest->SerializeAsString();
+  const std::string name = fmt::format("{}-{}", number, get_content_name(content));
+  const std::string announcement = get_object_path(kPublicationDirectory, name);
+  CAPFS_CO_RETURN_IF_ERROR(co_await repository_.write_object(announcement, ""));
+  CAPFS_CO_RETURN_IF_ERROR(co_await repository_.write_object(
+      get_object_path(kManifestDirectory, name), std::move(content), get_lock_path(name_)));
+  co_return co_await remove_object(announcement);
+}
+
+// A manifest that appears after this has no protection from the pruning.
+Task<Result<void>> RepositoryLock::cancel_unfinished_manifests() {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto announced_names,
+                            co_await repository_.list_objects(kPublicationDirectory));
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto manifest_names,
+                            co_await repository_.list_objects(kManifestDirectory));
+  for (const std::string& name : announced_names) {
+    if (!name.ends_with(".tmp") && !std::ranges::binary_search(manifest_names, name)) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await repository_.write_object(
+          get_object_path(kCancellationDirectory, name), "", get_lock_path(name_)));
+    }
+    CAPFS_CO_RETURN_IF_ERROR(co_await remove_object(get_object_path(kPublicationDirectory, name)));
   }
-  CAPFS_CO_RETURN_IF_ERROR(content);
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto cancelled_names,
+                            co_await repository_.list_objects(kCancellationDirectory));
+  for (const std::string& name : manifest_names) {
+    if (std::ranges::binary_search(cancelled_names, name.substr(0, name.rfind(".tmp")))) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await remove_object(get_object_path(kManifestDirectory, name)));
+    }
+  }
   co_return {};
 }
 

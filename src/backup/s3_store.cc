@@ -28,6 +28,7 @@ struct HttpRequest {
   std::string path;  // Encoded, with the query.
   std::string_view body{};
   ObjectStore::Range range{};
+  ObjectStore::Precondition precondition{};
 };
 
 struct HttpResponse {
@@ -85,7 +86,8 @@ Result<HttpResponse> check_response(HttpResponse response) {
   ErrorCode code = ErrorCode::kIoError;
   if (name == "NoSuchKey") code = ErrorCode::kNotFound;
   if (name == "InvalidRange") code = ErrorCode::kCorrupt;
-  if (response.status >= 500 || response.status == 429 || name == "RequestTimeout") {
+  if (response.status >= 500 || response.status == 408 || response.status == 429 ||
+      name == "RequestTimeout") {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "HTTP status {} {}: {}", response.status, escape_bytes(name),
@@ -97,15 +99,20 @@ class S3Store final : public ObjectStore {
   S3Store(S3Options options, std::string bucket, std::string prefix)
       : options_(std::move(options)), bucket_(std::move(bucket)), prefix_(std::move(prefix)) {}
 
-  Result<void> write_object(const std::string& name, std::string_view content) override {
-    CAPFS_RETURN_IF_ERROR(execute_request({"PUT", get_path(name), content}));
+  Result<void> write_object(const std::string& name, std::string_view content,
+                            const Precondition& precondition) override {
+    CAPFS_RETURN_IF_ERROR(execute_request({"PUT", get_path(name), content, {}, precondition}));
     return {};
   }
 
   Result<Buffer> read_object(const std::string& name, Range range) override {
     CAPFS_ASSIGN_OR_RETURN(const auto response,
                            execute_request({"GET", get_path(name), {}, range}));
-    return Buffer::copy_from(response.body);
+    constexpr long kPartialContentStatus = 206;
+    const std::string_view body = response.body;
+    if (range.size == 0 || response.status == kPartialContentStatus) return Buffer::copy_from(body);
+    // A server may ignore the range, and send the whole object.
+    return Buffer::copy_from(body.substr(std::min<size_t>(range.offset, body.size()), range.size));
   }
 
   Result<std::vector<std::string>> list_objects(const std::string& directory) override {
@@ -140,8 +147,9 @@ class S3Store final : public ObjectStore {
     return names;
   }
 
-  Result<void> remove_object(const std::string& name) override {
-    const Result<HttpResponse> response = execute_request({"DELETE", get_path(name)});
+  Result<void> remove_object(const std::string& name, const Precondition& precondition) override {
+    const Result<HttpResponse> response =
+        execute_request({"DELETE", get_path(name), {}, {}, precondition});
     if (!has_error(response, ErrorCode::kNotFound)) CAPFS_RETURN_IF_ERROR(response);
     return {};
   }
@@ -195,6 +203,7 @@ class S3Store final : public ObjectStore {
   }
 
   Result<HttpResponse> send_request(CURL* handle, const HttpRequest& request) const {
+    if (request.precondition) CAPFS_RETURN_IF_ERROR(request.precondition());
     HttpResponse response;
     curl_slist* const headers = make_headers(request);
     const absl::Cleanup free_headers = [&] { curl_slist_free_all(headers); };

@@ -14,15 +14,6 @@ namespace {
 
 constexpr size_t kMaxWorkerCount = 256;
 
-proto::Attributes make_lost_creates_marker(const proto::Attributes& directory) {
-  proto::Attributes marker;
-  marker.set_mode(S_IFREG | (directory.mode() & DEFFILEMODE));
-  marker.set_uid(directory.uid());
-  marker.set_gid(directory.gid());
-  marker.add_incomplete_ranges()->set_end(kUnboundedEnd);
-  return marker;
-}
-
 }  // namespace
 
 Task<Result<void>> TreeRestorer::restore_tree(proto::Attributes parent, std::string name,
@@ -86,6 +77,8 @@ Task<Result<void>> TreeRestorer::list_entries(DirectoryPointer directory,
 
 Task<Result<void>> TreeRestorer::restore_entry(DirectoryPointer directory, SavedEntry entry) {
   CAPFS_CO_ASSIGN_OR_RETURN(proto::Attributes saved, co_await catalog_.read_inode(entry.inode_id));
+  if (is_lost_creates_marker(entry.name, saved) && has_lost_creates(catalog_, directory->saved))
+    co_return {};
   if (S_ISREG(saved.mode()) && is_write_once(saved) != directory->is_write_once) {
     directory->deferred_files.push_back(std::move(entry));
     co_return {};
@@ -116,6 +109,11 @@ Task<Result<void>> TreeRestorer::start_directory(EntryLocation location, proto::
     CAPFS_CO_ASSIGN_OR_RETURN(inode, co_await create_entry(&client_, location, directory->saved));
   }
   directory->inode_id = inode->inode_id();
+  // An incomplete directory accepts no new name.
+  if (!directory->is_new && has_lost_creates(catalog_, directory->saved)) {
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await remove_entry(&client_, {directory->inode_id, std::string(kLostCreatesName)}));
+  }
   directory->is_write_once = inode->policy().is_write_once();
   const bool is_write_once = directory->saved.policy().is_write_once();
   if (!directory->is_new || directory->is_write_once != is_write_once) {
@@ -166,10 +164,9 @@ Task<Result<void>> TreeRestorer::finish_directory(DirectoryPointer directory) {
     co_return {};
   }
   const proto::Attributes& saved = directory->saved;
-  if (std::ranges::binary_search(catalog_.get_manifest().batch_directory_ids(), saved.inode_id())) {
-    CAPFS_CO_RETURN_IF_ERROR(
-        co_await files_.restore_file({directory->inode_id, std::string(kLostCreatesName)},
-                                     make_lost_creates_marker(saved), /*may_exist=*/true));
+  // The root keeps its inode, and becomes incomplete after it has got its entries.
+  if (has_lost_creates(catalog_, saved) && !directory->path.empty()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await mark_lost_creates(&client_, directory->inode_id, saved));
   }
   co_return co_await restore_attributes(&client_, directory->inode_id, saved);
 }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "protocol/entry_name.h"
 #include "protocol/quota.h"
 
 namespace capfs {
@@ -32,6 +33,17 @@ proto::Attributes make_new_inode(InodeId inode_id, const proto::CreateOperation&
   *inode.mutable_modification_time() = time;
   *inode.mutable_change_time() = time;
   return inode;
+}
+
+proto::CreateOperation make_lost_creates_marker(const proto::Attributes& directory) {
+  proto::CreateOperation create;
+  create.set_parent_id(directory.inode_id());
+  create.set_name(std::string(kLostCreatesName));
+  create.set_mode(S_IFREG | (directory.mode() & DEFFILEMODE));
+  create.set_uid(directory.uid());
+  create.set_gid(directory.gid());
+  create.set_marks_lost_creates(true);
+  return create;
 }
 
 }  // namespace capfs

@@ -9,4 +9,7 @@ namespace capfs {
 proto::Attributes make_new_inode(InodeId inode_id, const proto::CreateOperation& create,
                                  const proto::Attributes& parent, const proto::FileTime& time);
 
+// Returns the operation that makes `directory` incomplete.
+proto::CreateOperation make_lost_creates_marker(const proto::Attributes& directory);
+
 }  // namespace capfs

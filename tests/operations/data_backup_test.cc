@@ -17,7 +17,9 @@ using testing::HasSubstr;
 // Outlives a simulated world.
 class MemoryObjectStore final : public ObjectStore {
  public:
-  Result<void> write_object(const std::string& name, std::string_view content) override {
+  Result<void> write_object(const std::string& name, std::string_view content,
+                            const Precondition& precondition) override {
+    CAPFS_RETURN_IF_ERROR(precondition());
     CAPFS_RETURN_IF_ERROR(count_change(name));
     objects[name] = content;
     return {};
@@ -34,7 +36,8 @@ class MemoryObjectStore final : public ObjectStore {
     }
     return names;
   }
-  Result<void> remove_object(const std::string& name) override {
+  Result<void> remove_object(const std::string& name, const Precondition& precondition) override {
+    CAPFS_RETURN_IF_ERROR(precondition());
     CAPFS_RETURN_IF_ERROR(count_change(name));
     objects.erase(name);
     return {};

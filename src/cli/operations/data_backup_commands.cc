@@ -163,6 +163,12 @@ Result<void> run_data_create(const BackupOptions& options, std::shared_ptr<Objec
     fmt::print("Removed {} older backups and {}.\n", pruning.removed_count,
                format_bytes(pruning.freed_bytes));
   }
+  if (pruning.foreign_count > 0) {
+    fmt::print(
+        "Kept {} backups of other incarnations of the file system. To give one up, remove its "
+        "object in {}/.\n",
+        pruning.foreign_count, kManifestDirectory);
+  }
   return {};
 }
 
