@@ -61,6 +61,7 @@ Result<void> run_mount(const MountOptions& options) {
 struct RecoverOptions {
   std::filesystem::path path;
   bool is_recursive = false;
+  bool accepts_zeros = false;
 };
 
 std::string describe_loss(const std::filesystem::path& path, const RecoveryResult& result) {
@@ -98,14 +99,13 @@ Result<void> run_recover(const RecoverOptions& options) {
       options.path, "recovered", [&](const std::filesystem::path& path) -> Result<void> {
         if (is_complete_unwritable_file(path)) return {};
         CAPFS_ASSIGN_OR_RETURN(const RecoveryResult result,
-                               recover_file(path, /*requires_synced_size=*/true));
+                               recover_file(path, /*requires_synced_size=*/!options.accepts_zeros));
         if (result.lost_ranges.empty()) return {};
         if (result.is_refused) {
-          return make_error(
-              ErrorCode::kLostWrite,
-              "{0} stays incomplete: only its size of {1} bytes was saved. Remove it, "
-              "or accept zeros with `truncate -s 0` and then `truncate -s {1}`",
-              escape_bytes(path.native()), result.saved_size);
+          return make_error(ErrorCode::kLostWrite,
+                            "{} stays incomplete: its size of {} bytes was saved, but lost ranges "
+                            "within it would read as zeros. Remove it, or add --accept-zeros",
+                            escape_bytes(path.native()), result.saved_size);
         }
         fmt::print("{} {}: {}\n", result.is_removed ? "Removed" : "Recovered",
                    escape_bytes(path.native()), describe_loss(path, result));
@@ -167,6 +167,8 @@ void add_mount_commands(Command parent) {
                    recover_options.path);
   recover.add_flag({"--recursive", "Recover every file below the directory PATH"},
                    recover_options.is_recursive);
+  recover.add_flag({"--accept-zeros", "Keep the committed size, with zeros in place of lost bytes"},
+                   recover_options.accepts_zeros);
 
   Command flush = parent.add_subcommand("flush", "Commit every buffered write below a path");
   flush.add_path({"PATH", "A file or directory on a mount", /*is_required=*/true},

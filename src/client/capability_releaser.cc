@@ -4,6 +4,7 @@
 
 #include "client/program_protection.h"
 #include "client/write/commit.h"
+#include "client/write/write_once.h"
 #include "protocol/limits.h"
 
 namespace capfs {
@@ -255,7 +256,9 @@ void CapabilityReleaser::handle_session_end(ShardId shard_id) {
   for (const InodePointer& inode : inodes_.list_inodes()) {
     if (get_shard_id(inode->id) != shard_id) continue;
     const auto untracked_writes = std::exchange(inode->write_once.untracked_writes, nullptr);
-    if (inode->writes.has_intent() || inode->unanswered_commit_count > 0 || untracked_writes) {
+    const bool is_unfinished = end_creator_role(*inode);
+    if (inode->writes.has_intent() || inode->unanswered_commit_count > 0 || untracked_writes ||
+        is_unfinished) {
       spdlog::error("inode_id={} has lost its buffered writes: dirty_bytes={}", inode->id,
                     inode->writes.dirty_data.get_byte_count());
       inodes_.record_loss(*inode);

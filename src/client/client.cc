@@ -88,7 +88,7 @@ struct Client::Components final : SessionListener {
         filters(loop, inodes, metrics, options),
         names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
               kernel_cache, metrics),
-        recovery(inodes, names, releaser),
+        recovery(inodes, metadata, names, releaser),
         publisher(loop, sessions, open_files, inodes, names, batcher, writer, flusher, releaser,
                   options),
         cold_open_count(
@@ -262,6 +262,7 @@ Task<Result<void>> Client::shut_down() {
   Task<> batch_ends = components_->batcher.end_batches();
   const bool is_committed = co_await components_->releaser.release_all_write_bits();
   co_await batch_ends;
+  co_await components_->sessions.wait_for_close_reports();
   co_await components_->uses.flush_reports();
   co_await components_->sessions.close_sessions();
   co_await components_->cache->flush();
@@ -323,7 +324,7 @@ Task<Result<EntryResult>> Client::create(proto::CreateOperation operation) {
 
 void Client::finish_creation(InodeId inode_id) {
   if (const InodePointer inode = components_->inodes.find_inode(inode_id))
-    announce_writer_close(*inode);
+    announce_writer_close(inode);
 }
 
 void Client::set_placement_hint(InodeId parent_id, std::string name, ShardId shard_id) {
@@ -716,6 +717,7 @@ Task<Result<void>> Client::sync_all() {
       co_await components_->flusher.flush_files(components_->writer.list_written_files()));
   CAPFS_CO_RETURN_IF_ERROR(
       co_await components_->publisher.record_syncs(components_->options.root_inode_id));
+  co_await components_->sessions.wait_for_close_reports();
   if (components_->inodes.take_unreported_loss()) {
     co_return make_error(ErrorCode::kLostWrite,
                          "buffered writes were lost since the previous sync");

@@ -155,7 +155,8 @@ struct LockRequest {
 
 struct RecoveryRequest {
   InodeId inode_id = 0;
-  // Leaves a file incomplete if it would consist only of zeros, up to a size without a known sync.
+  // Turns no lost range into zeros that no sync is known to have saved. Ends the file at the first
+  // one if nothing synced follows, and otherwise leaves the file incomplete.
   bool requires_synced_size = false;
 };
 

@@ -73,7 +73,7 @@ void FileInheritor::apply_reply(std::span<const Item> items, const proto::Operat
     if (!inode) continue;
     inode->write_once.creator_generation = inode->session.get_generation();
     // The file may have been closed meanwhile.
-    announce_writer_close(*inode);
+    announce_writer_close(inode);
   }
 }
 

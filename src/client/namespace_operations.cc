@@ -535,17 +535,18 @@ void NamespaceOperations::request_move_announcement(InodeId directory_id) {
 }
 
 Task<Result<void>> NamespaceOperations::clear_incomplete_ranges(InodePointer inode,
-                                                                SessionId synced_session_id) {
+                                                                proto::RecoverOperation operation) {
   proto::SessionRequest request;
+  *request.mutable_recover() = std::move(operation);
   request.mutable_recover()->set_inode_id(inode->id);
-  request.mutable_recover()->set_synced_session_id(synced_session_id);
   CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(inode, std::move(request), {}));
   co_return Result<void>();
 }
 
 Task<Result<void>> NamespaceOperations::record_sync(InodePointer file) {
   // Only a truncation, which revokes kCache, resets the field.
-  if (file->attributes.allocated_bytes() > 0 || file->attributes.is_synced()) {
+  if ((file->attributes.allocated_bytes() > 0 || file->attributes.is_synced()) &&
+      !file->has_unsynced_holes()) {
     co_return Result<void>();
   }
   proto::SessionRequest request;

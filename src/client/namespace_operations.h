@@ -52,8 +52,8 @@ class NamespaceOperations {
   Task<> announce_move(InodeId directory_id, std::string name);
   void request_move_announcement(InodeId directory_id);
   // See proto::RecoverOperation.
-  Task<Result<void>> clear_incomplete_ranges(InodePointer inode, SessionId synced_session_id = 0);
-  // Call after the flush of an fsync. Keeps a recovery from removing a file that has no extent.
+  Task<Result<void>> clear_incomplete_ranges(InodePointer inode, proto::RecoverOperation operation);
+  // Call after the flush of an fsync. Lets a recovery accept the holes of the file.
   Task<Result<void>> record_sync(InodePointer file);
 
  private:

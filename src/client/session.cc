@@ -193,6 +193,12 @@ Task<Result<void>> Session::wait_for_posted_requests() {
   co_return {};
 }
 
+bool Session::has_unaccepted_close_report() const {
+  return std::ranges::any_of(unaccepted_requests_, [](const UnacceptedRequest& unaccepted) {
+    return unaccepted.request.has_report_close();
+  });
+}
+
 Task<Result<std::vector<InodeId>>> Session::list_earlier_losses() {
   // The end of that session records its losses.
   co_await wait_for_predecessor();

@@ -81,6 +81,7 @@ class Session {
   Task<> wait_for_predecessor();
   // Resumes when the shard has executed the requests so far. Fails if the session ends first.
   Task<Result<void>> wait_for_posted_requests();
+  bool has_unaccepted_close_report() const;
   // Returns the inodes of this shard that are still incomplete after a loss of this mount, if an
   // earlier process had a session here. Asks the shard until its answer is empty once.
   Task<Result<std::vector<InodeId>>> list_earlier_losses();

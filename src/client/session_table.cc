@@ -114,6 +114,14 @@ Task<Result<void>> SessionTable::wait_for_posted_requests() {
   co_return {};
 }
 
+Task<> SessionTable::wait_for_close_reports() {
+  for (const auto& [shard_id, session] : sessions_) {
+    // The end of the session records the loss.
+    if (session->has_unaccepted_close_report())
+      std::ignore = co_await session->wait_for_posted_requests();
+  }
+}
+
 Result<void> SessionTable::check_inheritable() const {
   for (const auto& [shard_id, session] : sessions_) {
     if (!session->has_lease()) {

@@ -29,6 +29,9 @@ class SessionTable {
   Task<Result<std::set<InodeId>>> list_earlier_losses();
   // Session::wait_for_posted_requests() for all shards.
   Task<Result<void>> wait_for_posted_requests();
+  // Resumes when the shards know the closed write-once files as closed, or their sessions have
+  // ended.
+  Task<> wait_for_close_reports();
   // Fails unless each session has a lease, and a later process would find it in the record.
   Result<void> check_inheritable() const;
   void abandon_sessions(std::string_view reason);

@@ -438,7 +438,7 @@ void FileWriter::release_mapped_ranges(const InodePointer& inode) {
 }
 
 void FileWriter::handle_last_writer_close(const InodePointer& inode) {
-  announce_writer_close(*inode);
+  announce_writer_close(inode);
   mapped_files_.erase(inode->id);
   if (!has_bits(inode->held_bits, kWrite)) return record_if_empty(inode);
   inode->writes.mapped_ranges = {};
@@ -483,7 +483,7 @@ Task<> FileWriter::run_write_back(InodePointer inode) {
   inode->is_write_back_urgent = false;
   written_files_.erase(inode->id);
   // mknod() creates a file without a handle.
-  announce_writer_close(*inode);
+  announce_writer_close(inode);
   record_if_empty(inode);
 }
 

@@ -139,6 +139,7 @@ Task<Result<void>> Flusher::flush(InodePointer inode) {
                         .pieces = writes.dirty_data.find_segment_pieces(segment_index)});
   }
   flush.next_step_time = loop_.get_time() + options_.flush_step_interval;
+  flush.remaining_segment_count = segments.size();
   std::span<SegmentCommit> remaining = segments;
   do {
     const size_t segment_count = co_await wait_for_step(&flush, remaining);
@@ -417,6 +418,8 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   *commit.mutable_lost_ranges() = lost_ranges.serialize();
   writes.add_unsent_modification_time(commit);
   if (writes.is_content_final) commit.set_final_size(inode.get_size());
+  flush->remaining_segment_count -= std::min(flush->remaining_segment_count, segments.size());
+  commit.set_is_partial_flush(flush->remaining_segment_count > 0);
 
   RangeSet intent = get_retained_intent(inode);
   for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {

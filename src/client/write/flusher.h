@@ -74,7 +74,8 @@ class Flusher {
     uint64_t session_generation;
     TimePoint next_step_time{};
     std::optional<TimePoint> first_step_time{};
-    mutable bool is_file_unreachable = false;  // Caches a true check_unreachable().
+    mutable size_t remaining_segment_count = 0;  // Those of flush() that are in no commit yet.
+    mutable bool is_file_unreachable = false;    // Caches a true check_unreachable().
   };
 
   bool can_be_inline(size_t size) const;

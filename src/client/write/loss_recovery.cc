@@ -16,6 +16,25 @@ bool has_only_unsynced_size(const proto::Attributes& file) {
          RangeSet(file.incomplete_ranges()).contains(0, file.size());
 }
 
+// Returns the first offset of a lost range that only an unsynced extension has made a hole.
+Task<Result<std::optional<uint64_t>>> find_lost_hole(MetadataFetcher* metadata, FillToken token) {
+  const proto::Attributes file = token.get_inode().attributes;
+  if (!file.has_unsynced_hole_offset()) co_return std::nullopt;
+  for (const proto::ByteRange& range : file.incomplete_ranges()) {
+    const uint64_t end = std::min(range.end(), file.size());
+    for (uint64_t offset = std::max(range.begin(), file.unsynced_hole_offset()); offset < end;) {
+      const uint64_t segment_end = std::min(end, ((offset / kSegmentSize) + 1) * kSegmentSize);
+      CAPFS_CO_ASSIGN_OR_RETURN(const auto extents,
+                                co_await metadata->find_extents(token, offset, segment_end));
+      for (const proto::Extent& extent : extents) {
+        if (extent.offset() <= offset) offset = extent.offset() + extent.length();
+      }
+      if (offset < segment_end) co_return offset;
+    }
+  }
+  co_return std::nullopt;
+}
+
 proto::RemoveOperation make_removal(InodeId parent_id, std::string_view name) {
   proto::RemoveOperation removal;
   removal.set_parent_id(parent_id);
@@ -42,6 +61,19 @@ Task<Result<void>> commit_incomplete_ranges(std::shared_ptr<OpenFile> file, Rang
 }
 
 Task<Result<RecoveryResult>> LossRecovery::recover_file(RecoveryRequest request) {
+  constexpr int kMaxAttemptCount = 10;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<RecoveryResult> result = co_await recover_current_version(request);
+    if (!has_error(result, ErrorCode::kStaleFill) && !has_error(result, ErrorCode::kBusy))
+      co_return result;
+    if (attempt_count == kMaxAttemptCount) {
+      co_return make_error(ErrorCode::kBusy, "inode_id={} has changed during {} recoveries",
+                           request.inode_id, attempt_count);
+    }
+  }
+}
+
+Task<Result<RecoveryResult>> LossRecovery::recover_current_version(RecoveryRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current,
                             co_await names_.get_attributes(request.inode_id));
   if (current.attributes.incomplete_ranges().empty() || !S_ISREG(current.attributes.mode())) {
@@ -72,7 +104,21 @@ Task<Result<RecoveryResult>> LossRecovery::recover_file(RecoveryRequest request)
     co_return result;
   }
   result.is_refused = request.requires_synced_size && has_only_unsynced_size(file);
-  if (!result.is_refused) CAPFS_CO_RETURN_IF_ERROR(co_await names_.clear_incomplete_ranges(inode));
+  proto::RecoverOperation operation;
+  if (request.requires_synced_size) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const FillToken token, FillToken::issue(inode, kSharedBits));
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto hole_offset, co_await find_lost_hole(&metadata_, token));
+    operation.set_data_version(file.data_version());
+    if (hole_offset && file.has_size_before_flush() && *hole_offset >= file.size_before_flush()) {
+      operation.set_truncate_size(*hole_offset);
+      result.saved_size = *hole_offset;
+      result.lost_ranges.add(*hole_offset, kUnboundedEnd);
+    } else if (hole_offset) {
+      result.is_refused = true;
+    }
+  }
+  if (result.is_refused) co_return result;
+  CAPFS_CO_RETURN_IF_ERROR(co_await names_.clear_incomplete_ranges(inode, std::move(operation)));
   co_return result;
 }
 
@@ -92,7 +138,9 @@ Task<> LossRecovery::recover_synced_files(SessionTable* sessions, std::vector<Sy
 Task<Result<void>> LossRecovery::recover_synced_file(SyncedFile file) {
   CAPFS_CO_RETURN_IF_ERROR(co_await names_.get_attributes(file.inode_id));
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(file.inode_id));
-  co_return co_await names_.clear_incomplete_ranges(inode, file.session_id);
+  proto::RecoverOperation operation;
+  operation.set_synced_session_id(file.session_id);
+  co_return co_await names_.clear_incomplete_ranges(inode, std::move(operation));
 }
 
 Task<Result<void>> LossRecovery::remove_unchanged_file(InodeId parent_id, std::string name,

@@ -12,8 +12,9 @@ Task<Result<void>> commit_incomplete_ranges(std::shared_ptr<OpenFile> file, Rang
 // Ends the incomplete state of files and directories. See journal/recovery-and-retries.md.
 class LossRecovery {
  public:
-  LossRecovery(InodeTable& inodes, NamespaceOperations& names, CapabilityReleaser& releaser)
-      : inodes_(inodes), names_(names), releaser_(releaser) {}
+  LossRecovery(InodeTable& inodes, MetadataFetcher& metadata, NamespaceOperations& names,
+               CapabilityReleaser& releaser)
+      : inodes_(inodes), metadata_(metadata), names_(names), releaser_(releaser) {}
 
   // See Client::recover().
   Task<Result<RecoveryResult>> recover_file(RecoveryRequest request);
@@ -28,6 +29,8 @@ class LossRecovery {
   Task<Result<void>> remove_entry(proto::RemoveOperation operation);
 
  private:
+  // Fails with kStaleFill or kBusy if the file has changed meanwhile.
+  Task<Result<RecoveryResult>> recover_current_version(RecoveryRequest request);
   Task<> recover_synced_files(SessionTable* sessions, std::vector<SyncedFile> files);
   Task<Result<void>> recover_synced_file(SyncedFile file);
   Task<bool> has_only_marker(InodeId directory_id);
@@ -38,6 +41,7 @@ class LossRecovery {
                                            proto::Attributes file);
 
   InodeTable& inodes_;
+  MetadataFetcher& metadata_;
   NamespaceOperations& names_;
   CapabilityReleaser& releaser_;
   TaskScope tasks_;

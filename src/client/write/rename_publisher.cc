@@ -11,9 +11,10 @@ constexpr size_t kMaxAncestorCount = 256;
 // Without kRead, another client may have unsaved writes.
 bool needs_sync_record(const CachedInode& file) {
   return S_ISREG(file.attributes.mode()) && has_bits(file.held_bits, kRead) &&
-         file.attributes.link_count() > 0 && file.attributes.allocated_bytes() == 0 &&
-         !file.attributes.is_synced() && file.attributes.incomplete_ranges().empty() &&
-         file.writes.dirty_data.empty();
+         file.attributes.link_count() > 0 && file.attributes.incomplete_ranges().empty() &&
+         (file.has_unsynced_holes() ||
+          (file.attributes.allocated_bytes() == 0 && !file.attributes.is_synced() &&
+           file.writes.dirty_data.empty()));
 }
 
 bool has_uncached_link(const CachedInode& file) {

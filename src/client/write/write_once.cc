@@ -44,7 +44,8 @@ Task<Result<void>> announce_writable_open(NamespaceOperations* names, InodePoint
   co_return Result<void>();
 }
 
-void announce_writer_close(CachedInode& inode) {
+void announce_writer_close(const InodePointer& pointer) {
+  CachedInode& inode = *pointer;
   if (!is_announced_as_open(inode) || inode.writable_handle_count > 0 ||
       inode.write_once.opening_writer_count > 0) {
     return;
@@ -52,7 +53,19 @@ void announce_writer_close(CachedInode& inode) {
   inode.write_once.is_close_sent = true;
   proto::SessionRequest request;
   request.mutable_report_close()->set_inode_id(inode.id);
-  inode.session.post(std::move(request));
+  request.mutable_report_close()->set_needs_reply(true);
+  ++inode.write_once.unanswered_close_count;
+  std::ignore = inode.session.submit(std::move(request), [pointer](const proto::OperationReply&) {
+    --pointer->write_once.unanswered_close_count;
+  });
+}
+
+bool end_creator_role(CachedInode& inode) {
+  WriteOnceCreatorState& state = inode.write_once;
+  const bool has_unanswered_close = std::exchange(state.unanswered_close_count, 0) > 0;
+  return has_unanswered_close ||
+         (inode.attributes.write_once_state() == proto::Attributes::OPEN &&
+          state.creator_generation == inode.session.get_generation() - 1 && !state.is_close_sent);
 }
 
 Task<Result<bool>> request_creator_flush(NamespaceOperations* names, InodePointer inode) {

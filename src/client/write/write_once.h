@@ -13,7 +13,11 @@ namespace capfs {
 Task<Result<void>> announce_writable_open(NamespaceOperations* names, InodePointer inode);
 
 // Lets other clients seal the file, unless it has a writable handle or is getting one.
-void announce_writer_close(CachedInode& inode);
+void announce_writer_close(const InodePointer& pointer);
+
+// Call at the end of the session. Returns true if the shard may have known the file as open, which
+// makes it incomplete.
+bool end_creator_role(CachedInode& inode);
 
 // See Client::flush_unsealed_file().
 Task<Result<bool>> request_creator_flush(NamespaceOperations* names, InodePointer inode);

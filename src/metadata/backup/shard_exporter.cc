@@ -68,6 +68,7 @@ class PageBuilder {
         add_incomplete_ranges(intent->second, inode);
       }
       if (inode.has_untracked_writes()) record_untracked_loss(inode);
+      if (inode.write_once_state() == proto::Attributes::OPEN) record_unfinished_end(inode);
       const bool has_segments = inode.allocated_bytes() > 0;
       if (has_segments && has_detached_ranges()) inode.clear_allocated_bytes();
       count_record(*records_.add_inodes() = inode);

@@ -124,7 +124,44 @@ Result<std::map<uint64_t, proto::ExtentPage>> build_segments(const NamespaceStor
   return segments;
 }
 
+// `inode` has the result of `commit`, which has changed the content. `old_size` is the size after
+// its truncation, unless that has extended the file.
+void track_unsynced_holes(const proto::CommitOperation& commit, uint64_t old_size,
+                          proto::Attributes& inode) {
+  if (!commit.is_partial_flush()) {
+    inode.clear_size_before_flush();
+  } else if (!inode.has_size_before_flush()) {
+    inode.set_size_before_flush(old_size);
+  }
+  RangeSet appended_ranges;
+  for (const proto::Extent& extent : commit.extents()) {
+    appended_ranges.add(extent.offset(), extent.offset() + extent.length());
+  }
+  const bool is_dense = inode.allocated_bytes() == inode.size() && !inode.has_detached_segments();
+  if (is_dense || inode.unsynced_hole_offset() >= old_size) inode.clear_unsynced_hole_offset();
+  if (!inode.has_unsynced_hole_offset() && inode.size() > old_size &&
+      !appended_ranges.contains(old_size, inode.size())) {
+    inode.set_unsynced_hole_offset(old_size);
+  }
+}
+
 }  // namespace
+
+void accept_holes(proto::Attributes& inode) {
+  if (!inode.has_unsynced_hole_offset() || !inode.incomplete_ranges().empty()) return;
+  if (inode.has_size_before_flush()) {
+    inode.set_unsynced_hole_offset(
+        std::max(inode.unsynced_hole_offset(), inode.size_before_flush()));
+  } else {
+    inode.clear_unsynced_hole_offset();
+  }
+}
+
+void record_unfinished_end(proto::Attributes& inode) {
+  RangeSet end_of_file;
+  end_of_file.add(inode.size(), kUnboundedEnd);
+  add_incomplete_ranges(end_of_file, inode);
+}
 
 Result<proto::FileTime> validate_time(const proto::FileTime& time) {
   if (!is_valid_time(time)) {
@@ -171,6 +208,8 @@ Result<proto::Attributes> apply_valid_commit(NamespaceStore& store, proto::Attri
       commit.has_truncate_size() &&
       (commit.truncate_size() != inode.size() || !inode.incomplete_ranges().empty() ||
        !has_feature(format_version, CommandFeature::kIdempotentTruncation));
+  const uint64_t old_size =
+      commit.has_truncate_size() ? std::min(inode.size(), commit.truncate_size()) : inode.size();
   NamespaceStore::SegmentChange change;
   if (commit.has_truncate_size()) {
     const uint64_t size = commit.truncate_size();
@@ -202,6 +241,9 @@ Result<proto::Attributes> apply_valid_commit(NamespaceStore& store, proto::Attri
   if (truncates_content || commit.minimum_size() > 0 || commit.has_punched_range() ||
       !commit.extents().empty()) {
     inode.set_data_version(inode.data_version() + 1);
+    if (has_feature(format_version, CommandFeature::kUnsyncedHoles)) {
+      track_unsynced_holes(commit, old_size, inode);
+    }
     if (commit.intent().empty() &&
         (inode.allocated_bytes() > 0 || inode.finished_write_count() > 0)) {
       inode.set_finished_write_count(std::min(inode.finished_write_count() + 1, 2U));

@@ -13,6 +13,12 @@ Result<proto::FileTime> validate_time(const proto::FileTime& time);
 // Turns Attributes::has_untracked_writes into an incomplete range for the whole file.
 void record_untracked_loss(proto::Attributes& inode);
 
+// Makes the end of file incomplete, because its creator has not closed the write-once file.
+void record_unfinished_end(proto::Attributes& inode);
+
+// Accepts the holes of a complete file as its content, except those of an unfinished flush.
+void accept_holes(proto::Attributes& inode);
+
 // Validates and applies the untrusted `commit` of a session, except for storing its intent. A
 // failure changes nothing. The caller has checked the capability.
 Result<proto::Attributes> apply_commit(NamespaceStore& store, SessionId session_id,

@@ -173,6 +173,7 @@ class Planner {
     CAPFS_ASSIGN_OR_RETURN(Attributes inode, store_.get_inode(operation.inode_id()));
     if (operation.marks_synced()) {
       inode.set_is_synced(true);
+      accept_holes(inode);
       add_subject({.attributes = std::move(inode), .is_modified = true});
       return {};
     }
@@ -218,8 +219,21 @@ class Planner {
         (session_id != 0 && session_id != inode.lost_session_id())) {
       add_subject({.attributes = std::move(inode)});
     } else {
+      if (recover.has_data_version() && recover.data_version() != inode.data_version()) {
+        return make_error(ErrorCode::kBusy, "inode_id={} has data_version={}, expected {}",
+                          inode.inode_id(), inode.data_version(), recover.data_version());
+      }
+      if (recover.has_truncate_size() &&
+          (!inode.has_size_before_flush() || recover.truncate_size() < inode.size_before_flush() ||
+           recover.truncate_size() > inode.size())) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "truncate_size={} is not within an unfinished flush of inode_id={}",
+                          recover.truncate_size(), inode.inode_id());
+      }
       inode.clear_incomplete_ranges();
       inode.clear_lost_session_id();
+      inode.clear_unsynced_hole_offset();
+      inode.clear_size_before_flush();
       add_subject(make_change(std::move(inode), Access::kChangeAttributes));
     }
     return {};
@@ -239,11 +253,29 @@ class Planner {
     }
     Attributes parent = location.parent;
     if (squashes_root && parent.gid() == 0) parent.set_mode(parent.mode() & ~uint32_t{S_ISGID});
-    const Attributes inode = make_new_inode(inode_id, create, parent, time_);
+    Attributes inode = make_new_inode(inode_id, create, parent, time_);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
+    if (create.marks_lost_creates()) return add_lost_creates_marker(create, std::move(inode));
     const CapabilityBits bits =
         S_ISREG(inode.mode()) ? kExclusiveBits : get_shared_bits(inode.mode());
     add_subject({.attributes = inode, .is_modified = true, .optional_bits = bits | kName});
+    return {};
+  }
+
+  // The plan has the parent and the entry.
+  Result<void> add_lost_creates_marker(const proto::CreateOperation& create, Attributes marker) {
+    if (create.name() != kLostCreatesName || !S_ISREG(create.mode()) || create.starts_batch() ||
+        create.batched_inode_id() != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "marks_lost_creates requires an unbatched regular file with name=\"{}\"",
+                        kLostCreatesName);
+    }
+    RangeSet whole_file;
+    whole_file.add(0, kUnboundedEnd);
+    marker.set_parent_id(create.parent_id());
+    add_incomplete_ranges(whole_file, marker);
+    add_incomplete_ranges(whole_file, plan_.inodes.front().attributes);
+    add_subject({.attributes = std::move(marker), .is_modified = true, .optional_bits = kName});
     return {};
   }
 
@@ -342,7 +374,7 @@ class Planner {
                           const google::protobuf::RepeatedField<InodeId>& ancestor_ids) {
     Attributes inode = *source.child;
     // A rename publishes a file, and its success tells the writer that the file is durable.
-    if (!inode.incomplete_ranges().empty()) {
+    if (!inode.incomplete_ranges().empty() && !rename.permits_incomplete_source()) {
       return source.make_failure(ErrorCode::kLostWrite, "is incomplete");
     }
     if (inode.has_untracked_writes() &&

@@ -282,6 +282,14 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
                waiters.get_tickets({inode_id, Access::kAttributeQuery}));
   }
   tables_.capabilities.set_holder(session_id, inode_id, holder);
+  // Other clients may now read this version. A lost intent has already made the file incomplete.
+  if (has_bits(old_holder.bits & ~remaining.bits, kWrite)) {
+    if (Result<proto::Attributes> inode = store_.get_inode(inode_id);
+        inode && inode->has_unsynced_hole_offset()) {
+      accept_holes(*inode);
+      store_.put_inode(*inode);
+    }
+  }
 
   if (!holder) schedule_close_waiters(inode_id);
   schedule_exclusive_head(inode_id);
@@ -348,8 +356,12 @@ void CapabilityArbiter::remove_session(SessionId session_id, const LossOptions& 
       }
     }
     if (Result<proto::Attributes> inode = store_.get_inode(inode_id);
-        inode && inode->has_untracked_writes() && inode->creator_session_id() == session_id) {
-      record_untracked_loss(*inode);
+        inode && inode->creator_session_id() == session_id &&
+        (inode->has_untracked_writes() ||
+         (inode->write_once_state() == proto::Attributes::OPEN &&
+          has_feature(format_version_, CommandFeature::kUnfinishedWriteOnceFiles)))) {
+      if (inode->has_untracked_writes()) record_untracked_loss(*inode);
+      record_unfinished_end(*inode);
       if (loss.time != nullptr) set_write_time(*loss.time, *inode);
       store_.put_inode(*inode);
       store_.record_loss(mount_id, inode_id);

@@ -86,7 +86,8 @@ bool has_reply(const Request& request) {
   return request.operation_case() != Request::OPERATION_NOT_SET &&
          !request.has_acknowledge_revoke() && !request.has_answer_attribute_query() &&
          !request.has_release() && !request.has_cancel_lock_wait() &&
-         !request.has_report_no_space() && !request.has_report_close() &&
+         !request.has_report_no_space() &&
+         (!request.has_report_close() || request.report_close().needs_reply()) &&
          !request.has_answer_lock_query() && !request.has_cancel_change();
 }
 
@@ -189,13 +190,15 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
     send_lock_events(tables_.locks.cancel_wait(session.id, request.cancel_lock_wait()));
     return {};
   }
+  if (request.has_report_close()) {
+    close_write_once_file(session.id, request.report_close().inode_id());
+    if (has_reply(request)) send_reply(session.id, request.sequence(), {});
+    return {};
+  }
   if (!has_reply(request)) {
     if (request.has_acknowledge_revoke()) {
       fail_refused_waiters(session.id, request.acknowledge_revoke());
       arbiter_.acknowledge_revoke(session.id, request.acknowledge_revoke());
-    }
-    if (request.has_report_close()) {
-      close_write_once_file(session.id, request.report_close().inode_id());
     }
     if (request.has_answer_attribute_query())
       answer_attribute_query(session, request.answer_attribute_query());
@@ -446,6 +449,17 @@ void CommandExecutor::execute_plan(const Waiter& waiter, OperationPlan plan) {
   }
   if (waiter.request.has_acquire() && execute_mixed_access(waiter, plan.inodes.front().attributes))
     return;
+  if (waiter.request.recover().has_truncate_size() && plan.inodes.front().is_modified) {
+    proto::CommitOperation truncation;
+    truncation.set_inode_id(plan.inode_id);
+    truncation.set_truncate_size(waiter.request.recover().truncate_size());
+    proto::Attributes& file = plan.inodes.front().attributes;
+    Result<proto::Attributes> truncated =
+        apply_valid_commit(store_, file, truncation, format_version_);
+    if (!truncated)
+      return send_error(waiter.session_id, waiter.request.sequence(), truncated.error());
+    file = *std::move(truncated);
+  }
   const Session& session = *tables_.sessions.find(waiter.session_id);
   for (const PlannedEntry& planned : plan.entries) {
     store_.put_entry(planned.parent_id, planned.entry);

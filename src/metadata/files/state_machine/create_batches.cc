@@ -6,6 +6,7 @@
 #include "metadata/files/state_machine/command_executor.h"
 #include "protocol/entry_name.h"
 #include "protocol/limits.h"
+#include "protocol/new_inode.h"
 
 namespace capfs::files {
 namespace {
@@ -88,24 +89,16 @@ void record_lost_creates(NamespaceStore& store, const TransactionTable& transact
       is_entry_locked(transactions, directory_id, kLostCreatesName)) {
     return;
   }
-  RangeSet whole_file;
-  whole_file.add(0, kUnboundedEnd);
   proto::SessionRequest request;
-  proto::CreateOperation& create = *request.mutable_create();
-  create.set_parent_id(directory_id);
-  create.set_name(std::string(kLostCreatesName));
-  create.set_mode(S_IFREG | (directory->mode() & DEFFILEMODE));
-  create.set_uid(directory->uid());
-  create.set_gid(directory->gid());
+  *request.mutable_create() = make_lost_creates_marker(*directory);
   // This fails if the name exists, in which case that entry serves as the marker.
-  if (auto plan = plan_operation(store, request, directory->modification_time())) {
-    proto::Attributes& marker = plan->inodes.back().attributes;
-    marker.set_parent_id(directory_id);
-    add_incomplete_ranges(whole_file, marker);
-    store.put_inode(marker);
+  if (const auto plan = plan_operation(store, request, directory->modification_time())) {
+    store.put_inode(plan->inodes.back().attributes);
     store.put_entry(directory_id, plan->entries.front().entry);
     directory = plan->inodes.front().attributes;
   }
+  RangeSet whole_file;
+  whole_file.add(0, kUnboundedEnd);
   add_incomplete_ranges(whole_file, *directory);
   store.put_inode(*directory);
 }
