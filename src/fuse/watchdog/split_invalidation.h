@@ -9,7 +9,8 @@ namespace capfs::fuse {
 
 // Invalidates whole nodes while page READs stay unanswered. The pages of such a READ are locked and
 // have no data, so the calls leave them out. A call that may be blocked by a later READ is
-// abandoned and repeated; its thread ends after the reply. Thread-safe.
+// abandoned and repeated; its thread ends after the reply. Other locked pages are left to an
+// InvalidationSplitter. Thread-safe.
 class SplitInvalidation {
  public:
   explicit SplitInvalidation(int device);

@@ -24,6 +24,7 @@
 #include "fuse/nodes/read_gate.h"
 #include "fuse/watchdog/core_dump_detector.h"
 #include "fuse/watchdog/handover.h"
+#include "fuse/watchdog/invalidation_splitter.h"
 #include "fuse/watchdog/job_thread.h"
 #include "fuse/watchdog/request_relay.h"
 #include "fuse/watchdog/resident_memory.h"
@@ -42,6 +43,8 @@ constexpr Duration kResendInterval = 200ms;
 constexpr Duration kReceiveTimeout = 2ms;
 constexpr size_t kInvalidationThreadCount = 8;
 constexpr size_t kMaxThreadCount = 16;
+// A locked page blocks up to two of them in a file of 128 MiB, and three in one of 8 GiB.
+constexpr size_t kSplitterThreadCount = 8;
 // One may wait for the reply to a DESTROY.
 constexpr size_t kPoolThreadCount = 2;
 
@@ -286,7 +289,7 @@ class WatchdogProcess {
     for (size_t index = next_part_++; index < resources_.state->part_count; index = next_part_++) {
       const WatchdogState::NodePart& part = resources_.state->parts[index];
       const PageRange range{part.begin, part.end};
-      if (range.begin < range.end) invalidate_node_pages(resources_.device, part.node_id, range);
+      if (range.begin < range.end) splitter_.invalidate_pages(part.node_id, range);
     }
   }
 
@@ -297,7 +300,7 @@ class WatchdogProcess {
       if ((node_id & WatchdogState::kSealedNodeFlag) != 0) {
         invalidate_node_attributes(resources_.device, node_id & ~WatchdogState::kSealedNodeFlag);
       } else if (node_id != 0) {
-        invalidate_node_pages(resources_.device, node_id, {});
+        splitter_.invalidate_pages(node_id, {});
       }
     }
   }
@@ -308,13 +311,15 @@ class WatchdogProcess {
     next_part_ = 0;
     next_slot_ = 0;
     for (JobThread& thread : invalidation_threads_) thread.start_job();
+    splitter_.start_queued_calls();
   }
 
   // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
   // Returns early if the daemon has finished its own invalidation.
   void wait_for_invalidation() {
     const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
-    while (!std::ranges::all_of(invalidation_threads_, &JobThread::is_idle)) {
+    while (!std::ranges::all_of(invalidation_threads_, &JobThread::is_idle) ||
+           !splitter_.is_idle()) {
       const bool is_dead = wait_for_daemon_death(0s);
       if (is_dead && resources_.restart->may_have_successor()) return;
       if (!is_dead && !has_expired_deadline()) break;
@@ -456,6 +461,8 @@ class WatchdogProcess {
                       std::bind_front(&WatchdogProcess::fail_message, this)};
   std::atomic<size_t> next_part_ = 0;
   std::atomic<uint32_t> next_slot_ = 0;
+  InvalidationSplitter splitter_{std::bind_front(invalidate_node_pages, resources_.device),
+                                 [this] { invalidate_nodes(); }, kSplitterThreadCount};
   std::list<JobThread> invalidation_threads_;
   JobThread gate_thread_{[this] { update_gate(); }};
   ThreadPool pool_{"capfs-watchdog", kPoolThreadCount};
