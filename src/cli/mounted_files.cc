@@ -19,7 +19,7 @@ constexpr int kMaxVisitCount = 10;
 using FileId = std::pair<dev_t, ino_t>;
 
 std::optional<FileId> find_file_id(const std::filesystem::path& path) {
-  struct stat status{};
+  struct stat status {};
   if (stat(path.c_str(), &status) != 0) return std::nullopt;
   return FileId{status.st_dev, status.st_ino};
 }
@@ -32,7 +32,7 @@ bool has_vanished(int error_number) {
 using DirectoryVersion = std::tuple<dev_t, ino_t, time_t, long>;
 
 std::optional<DirectoryVersion> find_directory_version(const std::filesystem::path& path) {
-  struct stat status{};
+  struct stat status {};
   if (stat(path.c_str(), &status) != 0) return std::nullopt;
   return DirectoryVersion{status.st_dev, status.st_ino, status.st_ctim.tv_sec,
                           status.st_ctim.tv_nsec};
@@ -153,25 +153,6 @@ Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_
   const size_t error_count = TreeWalk(visit_file, busy_tree).visit_tree(path, is_directory);
   if (error_count == 0) return {};
   return make_error(ErrorCode::kIoError, "paths that could not be {}: {}", participle, error_count);
-}
-
-Result<void> append_subdirectories(const std::filesystem::path& directory,
-                                   std::vector<std::filesystem::path>& paths) {
-  const std::string operation = "list " + escape_bytes(directory.native());
-  struct stat parent{};
-  if (stat(directory.c_str(), &parent) != 0) return make_system_error(errno, operation);
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    std::error_code ignored_error;  // The entry was removed.
-    if (struct stat child{}; entry->is_directory(ignored_error) &&
-                             lstat(entry->path().c_str(), &child) == 0 && S_ISDIR(child.st_mode) &&
-                             child.st_dev == parent.st_dev) {
-      paths.push_back(entry->path());
-    }
-  }
-  if (error) return make_system_error(error.value(), operation);
-  return {};
 }
 
 }  // namespace capfs

@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <functional>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 
@@ -20,9 +19,5 @@ enum class BusyTree : uint8_t { kFail, kAcceptMissedFiles };
 Result<void> visit_mounted_files(const std::filesystem::path& path, std::string_view participle,
                                  const FileVisitor& visit_file,
                                  BusyTree busy_tree = BusyTree::kFail);
-
-// Appends the subdirectories of `directory` that are on the same mount to `paths`.
-Result<void> append_subdirectories(const std::filesystem::path& directory,
-                                   std::vector<std::filesystem::path>& paths);
 
 }  // namespace capfs

@@ -1,5 +1,9 @@
+#include <sys/stat.h>
+
+#include <set>
+
 #include "cli/commands.h"
-#include "cli/mounted_files.h"
+#include "cli/directory_walk.h"
 #include "fuse/control.h"
 
 namespace capfs {
@@ -37,25 +41,56 @@ Result<DirectoryPolicy> make_policy(const PolicyOptions& options) {
       "one of --write-once, --no-write-once, --trash-retention and --no-trash is required");
 }
 
+bool has_policy(const DirectoryPolicy& actual, const DirectoryPolicy& expected) {
+  return (!expected.is_write_once || actual.is_write_once == expected.is_write_once) &&
+         (!expected.trash_retention_seconds ||
+          actual.trash_retention_seconds == expected.trash_retention_seconds);
+}
+
+// A move between two directories can hide a tree from a pass, so the command ends only after
+// consecutive passes that have changed nothing.
 Result<void> run_set(const PolicyOptions& options) {
+  constexpr int kMaxPassCount = 12;
+  constexpr int kUnchangedPassCount = 2;
   CAPFS_ASSIGN_OR_RETURN(const DirectoryPolicy policy, make_policy(options));
+  std::set<ino_t> finished_inodes;
+  std::set<std::string> error_messages;
+  int pass_index = 0;
+  int last_changing_index = 0;
   // A directory is listed after its change, so a new subdirectory either inherits or is listed.
-  CAPFS_RETURN_IF_ERROR(set_directory_policy(options.directory, policy));
-  std::vector<std::filesystem::path> pending_paths;
-  CAPFS_RETURN_IF_ERROR(append_subdirectories(options.directory, pending_paths));
-  size_t error_count = 0;
-  while (!pending_paths.empty()) {
-    const std::filesystem::path path = std::move(pending_paths.back());
-    pending_paths.pop_back();
-    Result<void> result = set_directory_policy(path, policy);
-    if (result) result = append_subdirectories(path, pending_paths);
-    if (result || has_error(result, ErrorCode::kNotFound)) continue;
-    fmt::print(stderr, "capfs: {}\n", result.error().message);
-    ++error_count;
+  const auto change_directory = [&](const FileDescriptor& directory,
+                                    const std::filesystem::path& path) -> Result<void> {
+    struct stat status {};
+    CAPFS_RETURN_IF_ERROR(check_system_call(fstat(directory.get(), &status), "stat", path));
+    if (finished_inodes.contains(status.st_ino)) return {};
+    bool is_inherited = false;
+    if (pass_index > 0) {
+      CAPFS_ASSIGN_OR_RETURN(const DirectoryPolicy actual, get_directory_policy(directory, path));
+      is_inherited = has_policy(actual, policy);
+    }
+    if (!is_inherited) {
+      CAPFS_RETURN_IF_ERROR(set_directory_policy(directory, path, policy));
+      last_changing_index = pass_index;
+    }
+    finished_inodes.insert(status.st_ino);
+    return {};
+  };
+  const auto report_error = [&](const Error& error) -> Result<void> {
+    if (error_messages.insert(error.message).second)
+      fmt::print(stderr, "capfs: {}\n", error.message);
+    return {};
+  };
+  for (; pass_index <= last_changing_index + kUnchangedPassCount; ++pass_index) {
+    if (pass_index == kMaxPassCount) {
+      return make_error(ErrorCode::kBusy,
+                        "directories without the policy kept arriving during {} passes",
+                        kMaxPassCount);
+    }
+    CAPFS_RETURN_IF_ERROR(visit_directories(options.directory, {change_directory, report_error}));
   }
-  if (error_count == 0) return {};
+  if (error_messages.empty()) return {};
   return make_error(ErrorCode::kIoError, "subdirectories that could not be changed: {}",
-                    error_count);
+                    error_messages.size());
 }
 
 Result<void> run_get(const PolicyOptions& options) {

@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/text.h"
-#include "cli/mounted_files.h"
+#include "cli/directory_walk.h"
 #include "fuse/control.h"
 #include "fuse/control_messages.h"
 #include "protocol/trash.h"
@@ -28,7 +28,7 @@ Result<void> TrashDirectory::check_write_access() const {
 }
 
 Result<void> TrashDirectory::remove_entry(const std::string& name) const {
-  struct stat status{};
+  struct stat status {};
   CAPFS_RETURN_IF_ERROR(
       check_system_call(fstatat(descriptor_.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW),
                         "remove", path_ / name));
@@ -97,21 +97,17 @@ Result<void> TrashDirectory::expire_entries(
 Result<void> visit_trash_directories(
     const std::filesystem::path& path,
     const std::function<Result<void>(const TrashDirectory&)>& visit_directory) {
-  for (std::vector pending_paths{path}; !pending_paths.empty();) {
-    const std::filesystem::path next_path = std::move(pending_paths.back());
-    pending_paths.pop_back();
-    const Result<TrashDirectory> directory = TrashDirectory::open(next_path);
-    if (next_path != path && (has_error(directory, ErrorCode::kNotFound) ||
-                              has_error(directory, ErrorCode::kPermissionDenied))) {
-      continue;
-    }
-    if (!directory) return tl::unexpected(directory.error());
-    const Result<void> listing = append_subdirectories(next_path, pending_paths);
-    if (has_error(listing, ErrorCode::kNotFound)) continue;
-    CAPFS_RETURN_IF_ERROR(listing);
-    CAPFS_RETURN_IF_ERROR(visit_directory(*directory));
-  }
-  return {};
+  const auto visit_opened = [&](const FileDescriptor& directory,
+                                const std::filesystem::path& directory_path) -> Result<void> {
+    FileDescriptor copy(fcntl(directory.get(), F_DUPFD_CLOEXEC, 0));
+    CAPFS_RETURN_IF_ERROR(check_system_call(copy.get(), "open", directory_path));
+    return visit_directory(TrashDirectory(directory_path, std::move(copy)));
+  };
+  const auto skip_unreadable = [](const Error& error) -> Result<void> {
+    if (error.code == ErrorCode::kPermissionDenied) return {};
+    return tl::unexpected(error);
+  };
+  return visit_directories(path, {visit_opened, skip_unreadable});
 }
 
 }  // namespace capfs

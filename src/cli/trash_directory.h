@@ -14,6 +14,8 @@ namespace capfs {
 // An open directory on a mount, and the calling user's trash entries in it.
 class TrashDirectory {
  public:
+  TrashDirectory(std::filesystem::path path, FileDescriptor descriptor)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
   static Result<TrashDirectory> open(const std::filesystem::path& path);
 
   const std::filesystem::path& get_path() const { return path_; }
@@ -30,9 +32,6 @@ class TrashDirectory {
   Result<void> expire_entries(const std::vector<proto::DirectoryEntry>& entries) const;
 
  private:
-  TrashDirectory(std::filesystem::path path, FileDescriptor descriptor)
-      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
-
   // Unlike an ioctl(), this fails on a read-only mount.
   Result<void> check_write_access() const;
 

@@ -16,6 +16,10 @@
 namespace capfs {
 namespace {
 
+std::string quote_path(const std::filesystem::path& path) {
+  return fmt::format("\"{}\"", escape_bytes(path.native()));
+}
+
 Result<int> send_ioctl(const FileDescriptor& file, const std::string& name, unsigned command,
                        void* message) {
   const int result = ioctl(file.get(), command, message);
@@ -28,7 +32,7 @@ Result<int> send_ioctl(const FileDescriptor& file, const std::string& name, unsi
 
 Result<int> send_command(const std::filesystem::path& path, int access_mode, unsigned command,
                          void* message) {
-  const std::string name = fmt::format("\"{}\"", escape_bytes(path.native()));
+  const std::string name = quote_path(path);
   std::error_code error;
   if (std::filesystem::is_other(path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is neither a regular file nor a directory",
@@ -125,20 +129,26 @@ Result<void> set_placement_hint(const std::filesystem::path& path, InodeId inode
 }
 
 Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path) {
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open()) return make_system_error(errno, "cannot open " + quote_path(path));
+  return get_directory_policy(directory, path);
+}
+
+Result<DirectoryPolicy> get_directory_policy(const FileDescriptor& directory,
+                                             const std::filesystem::path& path) {
   fuse::PolicyMessage message{};
-  CAPFS_RETURN_IF_ERROR(
-      send_command(path, O_RDONLY | O_DIRECTORY, fuse::kGetPolicyCommand, &message));
+  CAPFS_RETURN_IF_ERROR(send_ioctl(directory, quote_path(path), fuse::kGetPolicyCommand, &message));
   return DirectoryPolicy{.is_write_once = message.is_write_once != 0,
                          .trash_retention_seconds = message.trash_retention_seconds};
 }
 
-Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPolicy policy) {
+Result<void> set_directory_policy(const FileDescriptor& directory,
+                                  const std::filesystem::path& path, DirectoryPolicy policy) {
   fuse::PolicyMessage message{
       .is_write_once = fuse::kUnchangedPolicy,
       .trash_retention_seconds = policy.trash_retention_seconds.value_or(fuse::kUnchangedPolicy)};
   if (policy.is_write_once) message.is_write_once = *policy.is_write_once ? 1 : 0;
-  CAPFS_RETURN_IF_ERROR(
-      send_command(path, O_RDONLY | O_DIRECTORY, fuse::kSetPolicyCommand, &message));
+  CAPFS_RETURN_IF_ERROR(send_ioctl(directory, quote_path(path), fuse::kSetPolicyCommand, &message));
   return {};
 }
 
@@ -157,7 +167,7 @@ Result<proto::QuotaReport> read_directory_quotas(const std::filesystem::path& pa
 Result<proto::TrashCommandResult> send_trash_command(const FileDescriptor& directory,
                                                      const std::filesystem::path& path,
                                                      const proto::TrashCommand& command) {
-  const std::string name = fmt::format("\"{}\"", escape_bytes(path.native()));
+  const std::string name = quote_path(path);
   fuse::TrashMessage message{.size = static_cast<uint32_t>(command.ByteSizeLong())};
   if (!command.SerializeToArray(message.data.data(), sizeof(message.data))) {
     return make_error(ErrorCode::kNameTooLong, "a name in {} is too long", name);
@@ -173,7 +183,7 @@ Result<proto::TrashCommandResult> send_trash_command(const FileDescriptor& direc
 
 Result<void> follow_path(const std::filesystem::path& path,
                          const std::function<void()>& handle_start) {
-  const std::string name = fmt::format("\"{}\"", escape_bytes(path.native()));
+  const std::string name = quote_path(path);
   std::error_code error;
   std::filesystem::path directory_path = std::filesystem::canonical(path, error);
   if (error) return make_system_error(error.value(), "cannot find " + name);

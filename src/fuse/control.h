@@ -44,8 +44,12 @@ struct DirectoryPolicy {
   std::optional<uint32_t> trash_retention_seconds = std::nullopt;  // 0 disables the trash.
 };
 Result<DirectoryPolicy> get_directory_policy(const std::filesystem::path& path);
-// Changes no subdirectory. The caller must own the directory `path`, or have CAP_FOWNER.
-Result<void> set_directory_policy(const std::filesystem::path& path, DirectoryPolicy policy);
+// These two use `path` only in messages.
+Result<DirectoryPolicy> get_directory_policy(const FileDescriptor& directory,
+                                             const std::filesystem::path& path);
+// Changes no subdirectory. The caller must own `directory`, or have CAP_FOWNER.
+Result<void> set_directory_policy(const FileDescriptor& directory,
+                                  const std::filesystem::path& path, DirectoryPolicy policy);
 
 // Returns the quotas that apply to the directory `path`, the outermost first.
 Result<proto::QuotaReport> read_directory_quotas(const std::filesystem::path& path);
