@@ -32,21 +32,36 @@ uint32_t compute_file_checksum(const FileHeader& header, std::string_view conten
       content, compute_crc32c(get_header_view(header).substr(0, offsetof(FileHeader, checksum))));
 }
 
-}  // namespace
-
-Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t magic,
-                                uint32_t format_version, std::string_view content,
-                                bool should_sync) {
+// Returns the open file.
+Result<std::shared_ptr<DiskFile>> write_content(Disk& disk, const std::string& path, OpenMode mode,
+                                                FileHeader header, std::string_view content) {
   if (content.size() > kMaxContentSize) {
     return make_error(ErrorCode::kFileTooLarge, "{}: content_size={} exceeds limit={}", path,
                       content.size(), kMaxContentSize);
   }
-  FileHeader header{magic, format_version, static_cast<uint32_t>(content.size()), 0};
+  header.content_size = static_cast<uint32_t>(content.size());
   header.checksum = compute_file_checksum(header, content);
-
-  const std::string temporary_path = path + ".tmp";
-  CAPFS_ASSIGN_OR_RETURN(const auto file, disk.open_file(temporary_path, OpenMode::kCreateEmpty));
+  CAPFS_ASSIGN_OR_RETURN(auto file, disk.open_file(path, mode));
   CAPFS_RETURN_IF_ERROR(file->write(0, std::array{get_header_view(header), content}));
+  return file;
+}
+
+}  // namespace
+
+Result<void> overwrite_checked_file(Disk& disk, const std::string& path, uint32_t magic,
+                                    uint32_t format_version, std::string_view content) {
+  CAPFS_ASSIGN_OR_RETURN(const auto file, write_content(disk, path, OpenMode::kExisting,
+                                                        {magic, format_version, 0, 0}, content));
+  return file->truncate(sizeof(FileHeader) + content.size());
+}
+
+Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t magic,
+                                uint32_t format_version, std::string_view content,
+                                bool should_sync) {
+  const std::string temporary_path = path + ".tmp";
+  CAPFS_ASSIGN_OR_RETURN(const auto file,
+                         write_content(disk, temporary_path, OpenMode::kCreateEmpty,
+                                       {magic, format_version, 0, 0}, content));
   if (!should_sync) return disk.rename(temporary_path, path);
   CAPFS_RETURN_IF_ERROR(file->sync());
   CAPFS_RETURN_IF_ERROR(disk.rename(temporary_path, path));

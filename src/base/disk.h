@@ -78,6 +78,11 @@ Result<void> write_checked_file(Disk& disk, const std::string& path, uint32_t ma
                                 uint32_t format_version, std::string_view content,
                                 bool should_sync = true);
 
+// The same in the blocks of the existing file, so that it works on a full disk. It is neither
+// atomic nor durable.
+Result<void> overwrite_checked_file(Disk& disk, const std::string& path, uint32_t magic,
+                                    uint32_t format_version, std::string_view content);
+
 // Returns the content that write_checked_file() stored. Fails with kNotFound if the file is absent,
 // kCorrupt if it is damaged, and kNotSupported if it has another format version.
 Result<std::string> read_checked_file(Disk& disk, const std::string& path, uint32_t magic,

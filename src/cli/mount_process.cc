@@ -19,6 +19,7 @@
 #include "base/whole_file.h"
 #include "cli/daemon_supervisor.h"
 #include "cli/monitoring/metrics_server.h"
+#include "cli/mount_reload.h"
 #include "cli/peer_network.h"
 #include "cli/process_runtime.h"
 #include "cli/restart_supervisor.h"
@@ -97,15 +98,6 @@ Result<void> check_watchdog_cgroup(const MountProcessOptions& options) {
   return {};
 }
 
-// Returns null, and logs `consequence`, if the kernel refuses the tracer.
-template <typename Tracer>
-std::unique_ptr<Tracer> load_tracer(const fuse::KernelMount& mount, std::string_view consequence) {
-  auto tracer = Tracer::load(mount.get_device_number());
-  if (tracer) return std::move(*tracer);
-  spdlog::warn("{}: {}", consequence, tracer.error().message);
-  return nullptr;
-}
-
 // Empty also without a usable cache disk.
 std::vector<std::string> list_spooled_programs(const MountProcessOptions& options) {
   if (options.client_options.spill_bytes == 0) return {};
@@ -143,11 +135,6 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
       .Increment(static_cast<double>(restart.generation - 1 - restart.crash_count));
   fuse::Connection& connection = *resources.connection;
   fuse::Watchdog& watchdog = *resources.watchdog;
-  const auto transfers = load_tracer<fuse::TransferTracer>(
-      connection.get_mount(), "some io_uring transfers and reads into a mapping will be refused");
-  auto pin_tracer = load_tracer<fuse::PinTracer>(
-      connection.get_mount(),
-      "an O_DIRECT read from a disk into a shared mapping can be lost without an error");
 
   fuse::NodeTable nodes(watchdog, metrics, client_options.root_inode_id);
   fuse::MountClone clone(connection.get_device(), connection.get_mount_point());
@@ -190,8 +177,8 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   invalidator.set_follower(&follower);
   fuse::MappingTracker mappings(loop, client, kernel, invalidator.get_pages(), metrics,
                                 [&] { invalidator.replay_spooled_pages(); });
-  fuse::PinnedPageMonitor pinned_pages(loop, client, kernel, invalidator.get_pages(),
-                                       std::move(pin_tracer));
+  fuse::PinnedPageMonitor pinned_pages(loop, client, kernel, invalidator.get_pages(), nodes,
+                                       resources.tracers.pins);
   invalidator.set_pinned_pages(&pinned_pages);
   fuse::SpoolTable spools(loop, client, connection, kernel, metrics,
                           {options.cache_directory, list_spooled_programs(options)});
@@ -219,7 +206,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
                               options.min_page_cache_age,
                               options.is_page_prefetch_disabled,
                               resources.ring_offset_support,
-                              transfers.get()},
+                              resources.tracers.transfers.get()},
                              opener);
   if (restart.generation > 1) {
     router.get_restorer().start_restoration(&restart, &node_recorder, &clone);
@@ -327,6 +314,8 @@ Result<fuse::MountLock> create_mount(MountProcessOptions& options, const Cluster
                                .allows_ineffective_syncfs = options.allows_ineffective_syncfs},
                               fuse::RequestRouter::get_operations(),
                               !list_spooled_programs(options).empty()));
+  resources.tracers =
+      fuse::MountTracers::load(resources.connection->get_mount().get_device_number());
   return lock;
 }
 
@@ -365,7 +354,8 @@ Result<void> run_mount_process(MountProcessOptions options) {
   fuse::request_io_flusher_state();
   const pid_t initial_process_id = getpid();
   CAPFS_RETURN_IF_ERROR(supervise_daemon_in_container());
-  CAPFS_ASSIGN_OR_RETURN(const ClusterConfig config, read_cluster_config(options.cluster_file));
+  CAPFS_ASSIGN_OR_RETURN(ClusterConfig config, read_cluster_config(options.cluster_file));
+  const bool can_reload = can_reload_mount_access(options);
   MountResources resources;
   resources.is_container_init = getpid() != initial_process_id;
   CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, options.should_take_over
@@ -375,9 +365,14 @@ Result<void> run_mount_process(MountProcessOptions options) {
   fuse::RestartState& restart = *resources.restart;
   // An unmount waits for FUSE_DESTROY while the supervisor has the device.
   const absl::Cleanup cancel_restarts = [&restart] { restart.cancel_restarts(); };
+  options.client_options.records = &restart.client;
   restart.needs_daemon_exit = has_fixed_port(options);
   if (options.should_restart) {
-    CAPFS_RETURN_IF_ERROR(supervise_restarts(restart));
+    const uint64_t crash_count = restart.crash_count;
+    CAPFS_RETURN_IF_ERROR(supervise_restarts(restart, [&resources] {
+      if (resources.tracers.pins) resources.tracers.pins->close_links();
+    }));
+    if (can_reload && restart.crash_count != crash_count) reload_mount_access(options, config);
   } else {
     restart.supervisor_id = 0;
     ++restart.generation;
@@ -393,7 +388,7 @@ Result<void> run_mount_process(MountProcessOptions options) {
           resources.connection->get_device(), resources.connection->get_mount(),
           resources.gate.get(), std::move(lock), kMaxShardCount, config.lease_duration,
           std::bind_front(close_dead_sessions, std::cref(options), std::cref(config)),
-          resources.restart));
+          resources.restart, resources.tracers.pins.get()));
   if (!options.should_share_cgroup) resources.watchdog->leave_daemon_cgroup();
   return serve_mount(options, config, resources);
 }

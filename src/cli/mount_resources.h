@@ -7,6 +7,7 @@
 #include "fuse/mount/ring_offset_probe.h"
 #include "fuse/nodes/read_gate.h"
 #include "fuse/restart/restart_state.h"
+#include "fuse/tracing/mount_tracers.h"
 
 namespace capfs {
 
@@ -20,6 +21,7 @@ struct MountResources {
   std::unique_ptr<fuse::Connection> connection;
   std::unique_ptr<fuse::Watchdog> watchdog;
   std::unique_ptr<PosixDisk> disk;
+  fuse::MountTracers tracers;
   fuse::RingOffsetSupport ring_offset_support;
   // The exit of this daemon ends its PID namespace.
   bool is_container_init = false;

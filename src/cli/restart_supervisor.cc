@@ -106,7 +106,7 @@ class RestartSupervisor {
 
 }  // namespace
 
-Result<void> supervise_restarts(fuse::RestartState& state) {
+Result<void> supervise_restarts(fuse::RestartState& state, const std::function<void()>& on_forked) {
   sigset_t signals;
   sigset_t old_signals;
   sigemptyset(&signals);
@@ -131,6 +131,7 @@ Result<void> supervise_restarts(fuse::RestartState& state) {
       supervisor.cancel_restarts_and_exit();
     }
     set_thread_name("capfs-restart");
+    on_forked();
     supervisor.wait_for_crash(daemon_id, generation);
     ++state.crash_count;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/result.h"
 #include "fuse/restart/restart_state.h"
 
@@ -10,7 +12,7 @@ namespace capfs {
 // no other thread than those of base/.
 //
 // The caller becomes "capfs-restart". It forwards SIGTERM, SIGINT and SIGHUP, and exits with the
-// status of the last daemon, also after a takeover.
-Result<void> supervise_restarts(fuse::RestartState& state);
+// status of the last daemon, also after a takeover. It calls `on_forked` after each fork.
+Result<void> supervise_restarts(fuse::RestartState& state, const std::function<void()>& on_forked);
 
 }  // namespace capfs

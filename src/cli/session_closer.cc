@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/posix_disk.h"
+#include "cli/mount_reload.h"
 #include "cli/rpc_caller.h"
 #include "client/session_record.h"
 #include "rpc/leader_client.h"
@@ -28,7 +29,7 @@ Result<proto::SessionFile> read_record(const MountProcessOptions& options,
   CAPFS_RETURN_IF_ERROR(check_system_call(directory.get(), "open", options.cache_directory));
   CAPFS_ASSIGN_OR_RETURN(const auto disk,
                          PosixDisk::open(fmt::format("/proc/self/fd/{}", directory.get())));
-  return read_session_record(*disk, config.cluster_id, instance_id);
+  return read_session_record(*disk, config.cluster_id, instance_id, options.client_options.records);
 }
 
 Task<> close_session(RpcCaller* caller, ShardId shard_id, proto::CloseSessionRequest request) {
@@ -52,16 +53,16 @@ Task<> close_sessions(RpcCaller* caller, proto::SessionFile record,
                       std::vector<SyncedFile> synced_files) {
   std::vector<Task<>> closings;
   for (int shard_id = 0; shard_id < record.sessions_size(); ++shard_id) {
-    if (record.sessions(shard_id).session_id() == 0) continue;
-    closings.push_back(
-        close_session(caller, shard_id, make_close_request(record, shard_id, synced_files)));
+    for (auto& request : make_close_requests(record, shard_id, synced_files)) {
+      closings.push_back(close_session(caller, shard_id, std::move(request)));
+    }
   }
   co_await wait_for_all(caller->get_loop(), std::move(closings));
 }
 
 }  // namespace
 
-Result<void> close_dead_sessions(const MountProcessOptions& options, const ClusterConfig& config,
+Result<void> close_dead_sessions(MountProcessOptions options, ClusterConfig config,
                                  const std::vector<SyncedFile>& synced_files,
                                  FileDescriptor mount_lock) {
   std::signal(SIGALRM, SIG_DFL);
@@ -69,9 +70,8 @@ Result<void> close_dead_sessions(const MountProcessOptions& options, const Clust
   CAPFS_ASSIGN_OR_RETURN(proto::SessionFile record, read_record(options, config));
   mount_lock = {};
 
-  // The certificate may have been renewed since the mount's start.
-  auto runtime = std::make_unique<ProcessRuntime>(
-      config, read_credentials(options.credentials.file).value_or(options.credentials));
+  reload_mount_access(options, config);
+  auto runtime = std::make_unique<ProcessRuntime>(config, options.credentials);
   CAPFS_ASSIGN_OR_RETURN(NetworkLoop* const network, runtime->add_loop("rpc"));
   RpcCaller caller(std::move(runtime), *network);
   run_task_and_wait(caller.get_loop(), close_sessions(&caller, std::move(record), synced_files));

@@ -12,7 +12,7 @@ namespace capfs {
 // kernel's caches must be invalid. `mount_lock` keeps the next daemon from replacing the record of
 // the sessions, and is closed before the first call to a server. Blocks until all shards have
 // answered, and ends the process by SIGALRM after a few seconds.
-Result<void> close_dead_sessions(const MountProcessOptions& options, const ClusterConfig& config,
+Result<void> close_dead_sessions(MountProcessOptions options, ClusterConfig config,
                                  const std::vector<SyncedFile>& synced_files,
                                  FileDescriptor mount_lock);
 

@@ -38,6 +38,7 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kResponseTimeout = 30s;
 constexpr const char* kReadGateProperty = "read gate (see --allow-stale-end-of-file)";
 constexpr const char* kSyncfsProperty = "syncfs (see --allow-ineffective-syncfs)";
+constexpr const char* kMissingTracerProperty = "lack of BPF programs";
 constexpr const char* kMetricsProperty = "--metrics-listen (which is in use)";
 
 // Returns those that are the same for all daemons of one mount.
@@ -68,6 +69,8 @@ proto::TakeoverRequest make_request(const MountProcessOptions& options,
   if (!check_metrics_address(options.metrics_listen_address)) {
     properties[kMetricsProperty] = options.metrics_listen_address->format();
   }
+  // Nothing else could detect the loss of a page that is pinned during the takeover.
+  if (!fuse::PinTracer::load(/*device_number=*/0)) properties[kMissingTracerProperty] = "true";
   proto::TakeoverRequest request;
   request.mutable_properties()->insert(properties.begin(), properties.end());
   request.set_timeout_ns(options.takeover_timeout.count());
@@ -142,10 +145,14 @@ Result<fuse::MountLock> take_over_mount(const MountProcessOptions& options,
     return make_error(error.code, "cannot take over from daemon_id={}: {}", mount.daemon_id,
                       error.message);
   };
-  const Result<TakeoverPeer> daemon = connect_for_takeover(mount);
+  // The new daemon could not be found for the next takeover.
+  if (const auto access = fuse::MountLock::check_write_access(options.cache_directory); !access) {
+    return refuse(access.error());
+  }
+  std::string request = make_request(options, config).SerializeAsString();
+  const Result<TakeoverPeer> daemon = connect_for_takeover(mount, kResponseTimeout);
   if (!daemon) return refuse(daemon.error());
-  CAPFS_RETURN_IF_ERROR(
-      send_takeover_message(*daemon, make_request(options, config).SerializeAsString()));
+  CAPFS_RETURN_IF_ERROR(send_takeover_message(*daemon, std::move(request)));
 
   // A signal must not end this process once the daemon may have exited. It ends the connection
   // instead, after which the daemon can send no response.
@@ -165,13 +172,18 @@ Result<fuse::MountLock> take_over_mount(const MountProcessOptions& options,
   proto::TakeoverResponse response;
   if (!response.ParseFromString(message->bytes) || !response.refusal().empty() ||
       response.has_descriptor_size() != kDescriptorCount ||
-      std::cmp_not_equal(std::ranges::count(response.has_descriptor(), true),
+      std::cmp_not_equal(std::ranges::count(response.has_descriptor(), true) +
+                             response.tracer_descriptor_names_size(),
                          message->descriptors.size())) {
     return refuse({ErrorCode::kBusy, response.refusal() + "; it keeps serving the mount"});
   }
 
   std::array<FileDescriptor, kDescriptorCount> descriptors;
   auto next_descriptor = message->descriptors.begin();
+  fuse::BpfDescriptors tracer_descriptors;
+  for (const std::string& name : response.tracer_descriptor_names()) {
+    tracer_descriptors[name] = std::move(*next_descriptor++);
+  }
   for (int index = 0; index < kDescriptorCount; ++index) {
     if (response.has_descriptor(index)) descriptors.at(index) = std::move(*next_descriptor++);
   }
@@ -183,6 +195,7 @@ Result<fuse::MountLock> take_over_mount(const MountProcessOptions& options,
                            fuse::ReadGate::adopt_groups(std::move(descriptors[kEnablingGroup]),
                                                         std::move(descriptors[kEventGroup])));
   }
+  resources.tracers = fuse::MountTracers::load(mount.device_number, std::move(tracer_descriptors));
   CAPFS_RETURN_IF_ERROR(wait_for_handover(*resources.restart));
   CAPFS_ASSIGN_OR_RETURN(
       auto kernel_mount,
@@ -206,8 +219,7 @@ TakeoverListener::TakeoverListener(const MountProcessOptions& options, const Clu
   termination_signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
   Result<FileDescriptor> listener =
       termination_signals_.is_open()
-          ? listen_for_takeover({resources.connection->get_mount().get_device_number(),
-                                 static_cast<uint32_t>(getpid())})
+          ? listen_for_takeover(resources.watchdog->get_lock().get_mount())
           : make_system_error(errno, "signalfd");
   if (listener) {
     listener_ = std::move(*listener);
@@ -225,6 +237,8 @@ void TakeoverListener::serve_until_termination(SystemEventLoop& loop, fuse::Moun
     if (poll(events.data(), events.size(), /*timeout=*/-1) <= 0) continue;
     if (events[0].revents != 0) break;
     const Result<TakeoverPeer> successor = accept_takeover(listener_);
+    // Any user can connect, and must not keep the backlog full.
+    if (has_error(successor, ErrorCode::kPermissionDenied)) continue;
     if (!successor) {
       std::this_thread::sleep_for(kAcceptRetryDelay);
       continue;
@@ -250,6 +264,7 @@ Result<void> TakeoverListener::serve_successor(const TakeoverPeer& successor, Sy
   Properties properties = describe_mount(options_, config_);
   properties[kReadGateProperty] = fmt::format("{}", resources_.gate != nullptr);
   properties[kSyncfsProperty] = fmt::format("{}", resources_.connection->get_mount().has_syncfs());
+  properties[kMissingTracerProperty] = fmt::format("{}", resources_.tracers.pins == nullptr);
   if (options_.metrics_listen_address) {
     properties[kMetricsProperty] = options_.metrics_listen_address->format();
   }
@@ -300,6 +315,10 @@ Result<void> TakeoverListener::pass_mount_and_exit(const TakeoverPeer& successor
   proto::TakeoverResponse response;
   response.set_init_request(mount.get_init_request());
   std::vector<int> descriptors;
+  for (const auto& [name, number] : resources_.tracers.list_descriptors()) {
+    response.add_tracer_descriptor_names(name);
+    descriptors.push_back(number);
+  }
   for (const int number : numbers) {
     response.add_has_descriptor(number >= 0);
     if (number >= 0) descriptors.push_back(number);

@@ -11,7 +11,7 @@ namespace capfs {
 namespace {
 
 constexpr size_t kMaxMessageBytes = 64 * kKiB;
-constexpr size_t kMaxDescriptorCount = 16;
+constexpr size_t kMaxDescriptorCount = 64;
 constexpr int kBacklogSize = 16;
 
 struct ControlBuffer {
@@ -19,16 +19,26 @@ struct ControlBuffer {
 };
 
 // An abstract address needs no writable disk, and ends with its socket. A dead daemon's last thread
-// can keep that socket for a while, so each daemon has its own address.
-Result<FileDescriptor> open_socket(const fuse::MountRecord& mount, int flags,
+// can keep that socket for a while, so each daemon has its own address. Any user can bind that
+// address first, but cannot predict the one `with_key`.
+std::string make_socket_name(const fuse::MountRecord& mount, bool with_key) {
+  return fmt::format("capfs-takeover-{}-{}{}", mount.device_number, mount.daemon_id,
+                     with_key ? fmt::format("-{}", mount.socket_key) : "");
+}
+
+// Without `timeout`, the result does not block.
+Result<FileDescriptor> open_socket(const std::string& name, std::optional<Duration> timeout,
                                    int (*attach)(int, const sockaddr*, socklen_t)) {
-  const std::string name =
-      fmt::format("capfs-takeover-{}-{}", mount.device_number, mount.daemon_id);
   sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
   const size_t name_size = name.copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
-  FileDescriptor descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0));
-  if (!descriptor.is_open() || attach(descriptor.get(), reinterpret_cast<const sockaddr*>(&address),
-                                      offsetof(sockaddr_un, sun_path) + 1 + name_size) != 0) {
+  FileDescriptor descriptor(
+      socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | (timeout ? 0 : SOCK_NONBLOCK), 0));
+  const timeval send_timeout{.tv_sec = timeout.value_or(0s) / 1s, .tv_usec = 0};
+  if (!descriptor.is_open() ||
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_SNDTIMEO, &send_timeout, sizeof(send_timeout)) !=
+          0 ||
+      attach(descriptor.get(), reinterpret_cast<const sockaddr*>(&address),
+             offsetof(sockaddr_un, sun_path) + 1 + name_size) != 0) {
     return make_system_error(errno, fmt::format("socket @{}", name));
   }
   return descriptor;
@@ -48,8 +58,11 @@ Result<TakeoverPeer> authenticate_peer(FileDescriptor descriptor) {
 }  // namespace
 
 Result<FileDescriptor> listen_for_takeover(const fuse::MountRecord& mount) {
-  CAPFS_ASSIGN_OR_RETURN(FileDescriptor listener, open_socket(mount, SOCK_NONBLOCK, bind));
-  if (listen(listener.get(), kBacklogSize) != 0) return make_system_error(errno, "listen");
+  auto listener = open_socket(make_socket_name(mount, /*with_key=*/false), std::nullopt, bind);
+  if (!listener)
+    listener = open_socket(make_socket_name(mount, /*with_key=*/true), std::nullopt, bind);
+  if (listener && listen(listener->get(), kBacklogSize) != 0)
+    return make_system_error(errno, "listen");
   return listener;
 }
 
@@ -59,9 +72,12 @@ Result<TakeoverPeer> accept_takeover(const FileDescriptor& listener) {
   return authenticate_peer(std::move(descriptor));
 }
 
-Result<TakeoverPeer> connect_for_takeover(const fuse::MountRecord& mount) {
-  CAPFS_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_socket(mount, SOCK_NONBLOCK, connect));
-  return authenticate_peer(std::move(descriptor));
+Result<TakeoverPeer> connect_for_takeover(const fuse::MountRecord& mount, Duration timeout) {
+  auto descriptor = open_socket(make_socket_name(mount, /*with_key=*/true), timeout, connect);
+  if (!descriptor)
+    descriptor = open_socket(make_socket_name(mount, /*with_key=*/false), timeout, connect);
+  if (!descriptor) return tl::unexpected(descriptor.error());
+  return authenticate_peer(std::move(*descriptor));
 }
 
 Result<void> send_takeover_message(const TakeoverPeer& peer, std::string bytes,

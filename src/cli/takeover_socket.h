@@ -27,7 +27,7 @@ struct TakeoverMessage {
 Result<FileDescriptor> listen_for_takeover(const fuse::MountRecord& mount);
 // These two fail with kPermissionDenied for a peer of another user.
 Result<TakeoverPeer> accept_takeover(const FileDescriptor& listener);
-Result<TakeoverPeer> connect_for_takeover(const fuse::MountRecord& mount);
+Result<TakeoverPeer> connect_for_takeover(const fuse::MountRecord& mount, Duration timeout);
 
 // Does not block.
 Result<void> send_takeover_message(const TakeoverPeer& peer, std::string bytes,

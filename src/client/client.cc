@@ -149,8 +149,9 @@ struct Client::Components final : SessionListener {
     sessions.record_session(shard_id, handle);
     chunk_io->set_session_key(shard_id, handle.key());
   }
-  Task<> inherit_files(Session* session, proto::SessionHandle predecessor) override {
-    return inheritor.inherit_files(session, std::move(predecessor));
+  Task<Result<void>> inherit_files(Session* session,
+                                   std::vector<proto::SessionHandle> predecessors) override {
+    return inheritor.inherit_files(session, std::move(predecessors));
   }
   void handle_session_end(ShardId shard_id) override {
     kernel_cache.invalidate_entries(shard_id);
@@ -452,7 +453,9 @@ Result<void> Client::restore_handle(const RestoredHandle& restored) {
 }
 
 Task<> Client::wait_for_inheritance(InodeId inode_id) {
-  return components_->sessions.get_session(get_shard_id(inode_id)).wait_for_predecessor();
+  // After a refusal of the certificate, the caller's next operation fails too.
+  std::ignore =
+      co_await components_->sessions.get_session(get_shard_id(inode_id)).wait_for_predecessor();
 }
 
 Task<Result<void>> Client::flush_written_files() {
@@ -627,8 +630,11 @@ bool Client::is_incomplete(InodeId inode_id) const {
 
 bool Client::has_unsaved_writes(InodeId inode_id) const {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
-  return inode && (!inode->writes.dirty_data.empty() || inode->unanswered_commit_count > 0 ||
-                   inode->writes.has_unanswered_truncation);
+  if (!inode) return false;
+  // An intent without a mapping, such as that of a create, makes the file incomplete too.
+  const WriteState& writes = inode->writes;
+  return !writes.dirty_data.empty() || inode->unanswered_commit_count > 0 ||
+         writes.has_unanswered_truncation || (writes.has_intent() && writes.mapped_ranges.empty());
 }
 
 bool Client::is_mixed(InodeId inode_id) const {

@@ -8,6 +8,8 @@
 
 namespace capfs {
 
+struct ClientRecords;
+
 enum class PeerMode : uint8_t {
   kOff,
   // Trees for a file that is being scanned, and referrals for other reads of whole chunks.
@@ -37,6 +39,8 @@ struct ClientOptions {
   std::string instance_id;
   // The files that stay complete, or become so again, although such an earlier client has died.
   std::vector<SyncedFile> synced_files;
+  // Null unless another client may replace this one on the same mount. Must outlive the client.
+  ClientRecords* records = nullptr;
   // The directory at which paths start.
   InodeId root_inode_id = kRootInodeId;
   // True if the certificate has a subtree, whose shards need a LinkHint for an unpinned file.

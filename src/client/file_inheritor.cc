@@ -25,18 +25,27 @@ Result<std::shared_ptr<OpenFile>> FileInheritor::restore_file(const RestoredHand
   return file;
 }
 
-Task<> FileInheritor::inherit_files(Session* session, proto::SessionHandle predecessor) {
+Task<Result<void>> FileInheritor::inherit_files(Session* session,
+                                                std::vector<proto::SessionHandle> predecessors) {
   const ShardId shard_id = session->get_shard();
-  if (!items_.contains(shard_id)) co_return;
-  const bool has_lease = (co_await session->wait_for_lease()).has_value();
-  const std::vector<Item> items = std::move(items_.extract(shard_id).mapped());
-  if (!has_lease) co_return;
+  if (!items_.contains(shard_id)) co_return {};
+  CAPFS_CO_RETURN_IF_ERROR(co_await session->wait_for_lease());
+  std::vector<Item> items = std::move(items_.extract(shard_id).mapped());
+  for (const proto::SessionHandle& predecessor : predecessors) {
+    co_await inherit_items(session, predecessor, items);
+    // Only the newest predecessor has passed locks. It may have died before it had all pins.
+    for (Item& item : items) item.lock_owner.reset();
+  }
+  co_return {};
+}
 
+Task<> FileInheritor::inherit_items(Session* session, proto::SessionHandle predecessor,
+                                    std::span<const Item> items) {
   // All requests are in one session, whose end then drops all the locks that they have moved.
   std::vector<Task<Result<proto::OperationReply>>> replies;
   for (size_t index = 0; index < items.size(); index += kMaxInheritedItems) {
     const std::span<const Item> batch =
-        std::span(items).subspan(index, std::min<size_t>(kMaxInheritedItems, items.size() - index));
+        items.subspan(index, std::min<size_t>(kMaxInheritedItems, items.size() - index));
     proto::SessionRequest request;
     *request.mutable_inherit()->mutable_predecessor() = predecessor;
     for (const auto& [file, owner] : batch) {
@@ -56,7 +65,8 @@ Task<> FileInheritor::inherit_files(Session* session, proto::SessionHandle prede
     if (const auto result = co_await reply; !result) error = result.error();
   }
   if (!error) co_return;
-  spdlog::warn("cannot inherit the pins and locks of shard_id={}: {}", shard_id, error->message);
+  spdlog::warn("cannot inherit the pins and locks of shard_id={}: {}", session->get_shard(),
+               error->message);
   for (const Item& item : items) item.file->has_lost_lock |= item.lock_owner.has_value();
 }
 

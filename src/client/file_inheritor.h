@@ -17,7 +17,8 @@ class FileInheritor {
   // shard has moved them.
   Result<std::shared_ptr<OpenFile>> restore_file(const RestoredHandle& restored);
   // See SessionListener.
-  Task<> inherit_files(Session* session, proto::SessionHandle predecessor);
+  Task<Result<void>> inherit_files(Session* session,
+                                   std::vector<proto::SessionHandle> predecessors);
 
  private:
   struct Item {
@@ -25,6 +26,8 @@ class FileInheritor {
     std::optional<LockOwner> lock_owner;
   };
 
+  Task<> inherit_items(Session* session, proto::SessionHandle predecessor,
+                       std::span<const Item> items);
   void apply_reply(std::span<const Item> items, const proto::OperationReply& reply);
 
   InodeTable& inodes_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/client_records.h"
 #include "protocol/limits.h"
 #include "protocol/request_access.h"
 #include "protocol/session_limits.h"
@@ -315,9 +316,13 @@ void InodeTable::install_page(CachedInode& inode, uint64_t page_index,
   for (const proto::Extent& extent : page.extents()) install_extent(inode, extent);
 }
 
+std::atomic<bool>& InodeTable::get_loss_flag() {
+  return options_.records != nullptr ? options_.records->has_unreported_loss : has_unreported_loss_;
+}
+
 void InodeTable::record_loss(CachedInode& inode) {
   ++inode.loss_count;
-  has_unreported_loss_ = true;
+  get_loss_flag() = true;
   lost_inode_ids_.insert(inode.id);
   if (!inode.link_hints.empty()) lost_link_hints_[inode.id] = inode.link_hints;
 }

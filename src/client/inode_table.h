@@ -61,8 +61,8 @@ class InodeTable {
   // Call when this client may have lost writes to a file, or creates in a directory.
   void record_loss(CachedInode& inode);
   void forget_loss(InodeId inode_id);
-  // Returns true once after any number of calls of record_loss().
-  bool take_unreported_loss() { return std::exchange(has_unreported_loss_, false); }
+  // Returns true once after any number of calls of record_loss(), also by an earlier client.
+  bool take_unreported_loss() { return get_loss_flag().exchange(false); }
   // The IDs outlive the release of their inodes.
   const std::set<InodeId>& get_lost_inode_ids() const { return lost_inode_ids_; }
 
@@ -78,6 +78,7 @@ class InodeTable {
 
  private:
   void drop_extents(CachedInode& inode);
+  std::atomic<bool>& get_loss_flag();
 
   EventLoop& loop_;
   SessionTable& sessions_;
@@ -89,7 +90,7 @@ class InodeTable {
   // A subtree's shard reports an unpinned file without a hint as removed.
   std::map<InodeId, std::vector<proto::LinkHint>> lost_link_hints_;
   std::map<ShardId, size_t> shard_inode_counts_;
-  bool has_unreported_loss_ = false;
+  std::atomic<bool> has_unreported_loss_ = false;  // Unused with ClientOptions::records.
   uint64_t memory_bytes_ = 0;
 };
 

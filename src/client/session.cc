@@ -30,7 +30,7 @@ constexpr int kCloseAttemptsAtShutdown = 3;
 Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  const ClusterConfig& config, ShardId shard_id, std::string client_name,
                  uint64_t mount_id, SessionListener& listener, RenewalSchedule& renewal_schedule,
-                 proto::CloseSessionRequest previous_close)
+                 std::vector<proto::CloseSessionRequest> previous_closes)
     : loop_(loop),
       endpoint_(endpoint),
       shard_id_(shard_id),
@@ -48,7 +48,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       attachment_count_(metrics.add_counter(
           "capfs_client_attachments_total",
           "Starts of a session's streams: at first, and after a new leader, connection or loss")),
-      is_previous_session_open_(previous_close.session().session_id() != 0),
+      is_previous_session_open_(!previous_closes.empty()),
       may_have_earlier_losses_(is_previous_session_open_),
       lease_duration_(config.lease_duration),
       last_watch_time_(loop.get_time()),
@@ -65,7 +65,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       creator_wait_slots_(loop, kMaxWaitingRequests / 2) {
   tasks_.spawn(watch_lease());
   // After a restart of all clients, the ends of sessions take seconds, and few requests need them.
-  if (is_previous_session_open_) tasks_.spawn(close_previous_session(std::move(previous_close)));
+  if (is_previous_session_open_) tasks_.spawn(close_previous_sessions(std::move(previous_closes)));
   tasks_.spawn(run_sessions());
 }
 
@@ -153,20 +153,21 @@ Task<> Session::open_session() {
   }
 }
 
-Task<> Session::close_session(proto::CloseSessionRequest request) {
-  if (request.session().session_id() == 0) co_return;
+Task<bool> Session::close_session(proto::CloseSessionRequest request) {
+  if (request.session().session_id() == 0) co_return true;
   Backoff backoff = make_backoff();
   Duration timeout = kMinCloseTimeout;
   for (int attempt_count = 1;; ++attempt_count) {
     const auto reply = co_await leader_.call<proto::CloseSessionResponse>(
         request,
         {.timeout = is_closing_ ? kMinCloseTimeout : timeout, .priority = Priority::kHigh});
+    if (reply || has_error(reply, ErrorCode::kSessionFenced)) co_return true;
     // A session that cannot be closed ends with its lease. Until then the shard can execute its
     // changes, so their callers must not get an error yet.
-    if (reply || has_error(reply, ErrorCode::kSessionFenced) || !is_transient(reply.error()) ||
+    if (!is_transient(reply.error()) ||
         (is_closing_ && attempt_count >= kCloseAttemptsAtShutdown &&
          std::ranges::all_of(fenced_changes_, &Cancellation::is_requested))) {
-      co_return;
+      co_return false;
     }
     if (has_error(reply, ErrorCode::kTimeout)) timeout = std::min(2 * timeout, kMaxCallTimeout);
     listener_.request_topology();
@@ -174,15 +175,30 @@ Task<> Session::close_session(proto::CloseSessionRequest request) {
   }
 }
 
-Task<> Session::close_previous_session(proto::CloseSessionRequest request) {
-  co_await listener_.inherit_files(this, request.session());
-  co_await close_session(std::move(request));
+// A refusal of the certificate says nothing about those sessions, and can end with a renewal.
+Task<> Session::close_previous_sessions(std::vector<proto::CloseSessionRequest> requests) {
+  std::vector<proto::SessionHandle> predecessors;
+  predecessors.reserve(requests.size());
+  for (const auto& request : requests) predecessors.push_back(request.session());
+  while (!co_await listener_.inherit_files(this, predecessors) && !is_closing_) {
+    co_await sleep_for(loop_, kRefusalRetryDelay);
+  }
+  for (const proto::CloseSessionRequest& request : requests) {
+    while (!co_await close_session(request)) {
+      if (is_closing_) co_return;
+      co_await sleep_for(loop_, kRefusalRetryDelay);
+    }
+  }
   is_previous_session_open_ = false;
   state_changed_.notify_all();
 }
 
-Task<> Session::wait_for_predecessor() {
-  while (is_previous_session_open_) co_await state_changed_.wait();
+Task<Result<void>> Session::wait_for_predecessor() {
+  while (is_previous_session_open_) {
+    if (is_closing_ || refusal_) co_return co_await wait_for_lease();
+    co_await state_changed_.wait();
+  }
+  co_return {};
 }
 
 Task<Result<void>> Session::wait_for_posted_requests() {
@@ -201,7 +217,7 @@ bool Session::has_unaccepted_close_report() const {
 
 Task<Result<std::vector<InodeId>>> Session::list_earlier_losses() {
   // The end of that session records its losses.
-  co_await wait_for_predecessor();
+  CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_predecessor());
   std::vector<InodeId> inode_ids;
   while (may_have_earlier_losses_) {
     proto::SessionRequest request;

@@ -39,10 +39,11 @@ class SessionListener {
   virtual void add_link_hints(proto::SessionRequest& request) = 0;
 
   virtual void handle_session_open(ShardId shard_id, const proto::SessionHandle& handle) = 0;
-  // Runs before the session of an earlier process is closed, and during the constructor of
-  // `session`.
-  virtual Task<> inherit_files(Session* /*session*/, proto::SessionHandle /*predecessor*/) {
-    co_return;
+  // Runs before the sessions of earlier processes, the newest first, are closed, and during the
+  // constructor of `session`. It is repeated if it fails.
+  virtual Task<Result<void>> inherit_files(Session* /*session*/,
+                                           std::vector<proto::SessionHandle> /*predecessors*/) {
+    co_return {};
   }
   // Every capability, pin and buffered write of the shard is void.
   virtual void handle_session_end(ShardId shard_id) = 0;
@@ -65,10 +66,12 @@ class Session {
   // Runs while the reply is processed: after its reports, and before any later event.
   using ReplyHandler = std::function<void(const proto::OperationReply&)>;
 
-  // Also closes a session that an earlier process left open, unless `previous_close` is empty.
+  // Also closes the sessions that earlier processes left open. `previous_closes` has the newest
+  // first.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
           ShardId shard_id, std::string client_name, uint64_t mount_id, SessionListener& listener,
-          RenewalSchedule& renewal_schedule, proto::CloseSessionRequest previous_close);
+          RenewalSchedule& renewal_schedule,
+          std::vector<proto::CloseSessionRequest> previous_closes);
 
   // True if capabilities may be used at this moment.
   bool has_lease() const;
@@ -77,8 +80,8 @@ class Session {
   Duration get_remaining_lease() const { return serve_deadline_ - loop_.get_time(); }
   // Fails after close(), and between sessions while the shard refuses the certificate.
   Task<Result<void>> wait_for_lease();
-  // Resumes when the session of an earlier process, if there was one, is closed.
-  Task<> wait_for_predecessor();
+  // Resumes when the sessions of earlier processes are closed. Fails like wait_for_lease().
+  Task<Result<void>> wait_for_predecessor();
   // Resumes when the shard has executed the requests so far. Fails if the session ends first.
   Task<Result<void>> wait_for_posted_requests();
   bool has_unaccepted_close_report() const;
@@ -207,8 +210,9 @@ class Session {
 
   Task<> run_sessions();
   Task<> open_session();
-  Task<> close_session(proto::CloseSessionRequest request);
-  Task<> close_previous_session(proto::CloseSessionRequest request);
+  // Returns true if the session has ended, or is not of this certificate's name.
+  Task<bool> close_session(proto::CloseSessionRequest request);
+  Task<> close_previous_sessions(std::vector<proto::CloseSessionRequest> requests);
   proto::RenewSessionRequest make_renewal(bool is_for_new_leader);
   void handle_renewal(const Address& leader_address, TimePoint send_time,
                       const Result<proto::RenewSessionResponse>& response);

@@ -12,6 +12,8 @@
 namespace capfs {
 namespace {
 
+constexpr Duration kRetryDelay = 1s;
+
 uint64_t make_mount_id(const std::string& instance_id) {
   if (instance_id.empty()) return 0;
   return boost::endian::load_little_u64(
@@ -30,7 +32,7 @@ SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, M
       config_(config),
       options_(options),
       listener_(listener),
-      record_(read_session_record(disk, config.cluster_id, options.instance_id)),
+      record_(read_session_record(disk, config.cluster_id, options.instance_id, options.records)),
       renewal_schedule_(loop) {
   endpoint.register_message_handler<proto::SessionEvents>(
       {Role::kServer}, [this](const RequestContext&, const proto::SessionEvents& events) {
@@ -72,28 +74,46 @@ Session& SessionTable::get_session(ShardId shard_id) {
   std::unique_ptr<Session>& session = sessions_[shard_id];
   if (!session) {
     while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
-    session = std::make_unique<Session>(
-        loop_, endpoint_, metrics_, config_, shard_id, options_.client_name,
-        make_mount_id(options_.instance_id), listener_, renewal_schedule_,
-        make_close_request(record_, shard_id, options_.synced_files));
+    retain_session(record_, shard_id);
+    const auto closes = make_close_requests(record_, shard_id, options_.synced_files);
+    session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
+                                        options_.client_name, make_mount_id(options_.instance_id),
+                                        listener_, renewal_schedule_, closes);
+    if (!closes.empty()) tasks_.spawn(forget_predecessors(session.get()));
   }
   return *session;
 }
 
 void SessionTable::record_session(ShardId shard_id, const proto::SessionHandle& handle) {
   *record_.mutable_sessions(static_cast<int>(shard_id)) = handle;
+  store_record();
+}
+
+Task<> SessionTable::forget_predecessors(Session* session) {
+  while (!co_await session->wait_for_predecessor()) co_await sleep_for(loop_, kRetryDelay);
+  erase_unclosed_sessions(record_, session->get_shard());
+  store_record();
+}
+
+void SessionTable::store_record() {
+  if (options_.records != nullptr) copy_session_record(record_, *options_.records);
   is_record_stale_ = true;
-  if (tasks_.get_task_count() == 0) tasks_.spawn(write_record());
+  if (!std::exchange(is_writing_record_, true)) tasks_.spawn(write_record());
 }
 
 Task<> SessionTable::write_record() {
   while (std::exchange(is_record_stale_, false)) {
-    record_result_ = co_await run_offloaded(
+    const Result<void> result = co_await run_offloaded(
         loop_, WorkKind::kDisk,
         [disk = &disk_, record = record_] { return write_session_record(*disk, record); });
-    if (!record_result_)
-      spdlog::warn("cannot record the open sessions: {}", record_result_.error().format());
+    if (std::exchange(record_result_, result) && !result) {
+      spdlog::warn("cannot record the open sessions: {}", result.error().format());
+    }
+    if (result) continue;
+    is_record_stale_ = true;
+    co_await sleep_for(loop_, kRetryDelay);
   }
+  is_writing_record_ = false;
 }
 
 Task<Result<std::set<InodeId>>> SessionTable::list_earlier_losses() {
@@ -128,7 +148,8 @@ Result<void> SessionTable::check_inheritable() const {
       return make_error(ErrorCode::kUnavailable, "shard_id={} has granted no lease", shard_id);
     }
   }
-  if (tasks_.get_task_count() == 0) return record_result_;
+  if (options_.records != nullptr || !is_writing_record_) return {};
+  CAPFS_RETURN_IF_ERROR(record_result_);
   return make_error(ErrorCode::kBusy, "the record of the sessions is being written");
 }
 

@@ -11,8 +11,9 @@
 
 namespace capfs {
 
-// One Session per shard, opened at first use. It records the open sessions in the cache directory,
-// so that a restarted client ends them at once and other clients need not wait for their leases.
+// One Session per shard, opened at first use. It records the open sessions in the cache directory
+// and the ClientRecords, so that a restarted client ends them at once and other clients need not
+// wait for their leases.
 class SessionTable {
  public:
   // Blocks while it reads the record. `config` and `options` must outlive the table.
@@ -38,7 +39,9 @@ class SessionTable {
   Task<> close_sessions();
 
  private:
+  void store_record();
   Task<> write_record();
+  Task<> forget_predecessors(Session* session);
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
@@ -49,6 +52,7 @@ class SessionTable {
   SessionListener& listener_;
   proto::SessionFile record_;
   bool is_record_stale_ = false;
+  bool is_writing_record_ = false;
   Result<void> record_result_;
   RenewalSchedule renewal_schedule_;
   std::map<ShardId, std::unique_ptr<Session>> sessions_;

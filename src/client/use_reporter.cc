@@ -1,5 +1,6 @@
 #include "client/use_reporter.h"
 
+#include "client/client_records.h"
 #include "protocol/file_use.pb.h"
 
 namespace capfs {
@@ -16,14 +17,35 @@ constexpr int kMaxReportedUseCount = 2048;
 }  // namespace
 
 void UseReporter::start_reports() {
-  if (is_enabled_) tasks_.spawn(record_open_files());
+  if (!is_enabled_) return;
+  if (records_ != nullptr) {
+    const size_t use_count = std::min(records_->use_count.load(), records_->uses.size());
+    for (const auto& use : std::span(records_->uses).first(use_count))
+      add_use(use.inode_id, use.time);
+  }
+  tasks_.spawn(record_open_files());
 }
 
 void UseReporter::record_use(InodeId inode_id) {
   if (!is_enabled_) return;
+  const TimePoint now = loop_.get_time();
+  const TimePoint previous_time = add_use(inode_id, now);
+  // A series of reads takes one element for each second.
+  if (records_ == nullptr || previous_time.time_since_epoch() / 1s == now.time_since_epoch() / 1s)
+    return;
+  records_->uses[records_->use_count % records_->uses.size()] = {inode_id, now};
+  ++records_->use_count;
+}
+
+TimePoint UseReporter::add_use(InodeId inode_id, TimePoint time) {
   const auto [position, is_new] = pending_uses_.try_emplace(get_shard_id(inode_id));
-  if (position->second.size() < kMaxPendingUseCount) position->second[inode_id] = loop_.get_time();
+  TimePoint previous_time = TimePoint::min();
+  if (position->second.size() < kMaxPendingUseCount) {
+    TimePoint& use_time = position->second.try_emplace(inode_id, previous_time).first->second;
+    previous_time = std::exchange(use_time, std::max(use_time, time));
+  }
   if (is_new) tasks_.spawn(send_reports(position->first));
+  return previous_time;
 }
 
 Task<> UseReporter::flush_reports() {
@@ -37,8 +59,8 @@ Task<> UseReporter::flush_reports() {
 
 Task<> UseReporter::record_open_files() {
   while (true) {
-    co_await sleep_for(loop_, kOpenFileInterval);
     for (const auto& [handle, file] : open_files_) record_use(file->inode->id);
+    co_await sleep_for(loop_, kOpenFileInterval);
   }
 }
 
@@ -65,6 +87,7 @@ Task<> UseReporter::send_reports(ShardId shard_id) {
     }
   }
   pending_uses_.erase(shard_id);
+  if (records_ != nullptr && pending_uses_.empty()) records_->use_count = 0;
   changed_.notify_all();
 }
 

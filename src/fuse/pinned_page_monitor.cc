@@ -17,8 +17,20 @@ constexpr Duration kSyncUnpinTimeout = 1s;
 }  // namespace
 
 PinnedPageMonitor::PinnedPageMonitor(EventLoop& loop, Client& client, SystemNodeKernel& kernel,
-                                     PageCache& pages, std::unique_ptr<PinTracer> tracer)
-    : loop_(loop), client_(client), kernel_(kernel), pages_(pages), tracer_(std::move(tracer)) {}
+                                     PageCache& pages, NodeTable& nodes,
+                                     std::shared_ptr<PinTracer> tracer)
+    : loop_(loop),
+      client_(client),
+      kernel_(kernel),
+      pages_(pages),
+      nodes_(nodes),
+      tracer_(std::move(tracer)) {
+  if (tracer_ && tracer_->has_links()) tasks_.spawn(poll_while_tracking());
+}
+
+void PinnedPageMonitor::restore_node(const NodePointer& node) {
+  if (tracer_ && tracer_->has_links()) tracked_nodes_.try_emplace(node->id, TrackedNode{node});
+}
 
 bool PinnedPageMonitor::needs_tracking(const Node& node) const {
   return tracer_ && !tracked_nodes_.contains(node.id);
@@ -26,12 +38,13 @@ bool PinnedPageMonitor::needs_tracking(const Node& node) const {
 
 Task<Result<void>> PinnedPageMonitor::track_node(NodePointer node) {
   const Semaphore::Permit permit = co_await attachment_lock_.acquire(1);
-  const bool should_attach = links_.empty();
+  const bool should_attach = !tracer_->has_links();
   if (should_attach) {
-    const auto links = std::make_shared<Result<std::vector<FileDescriptor>>>();
+    const auto links = std::make_shared<Result<BpfDescriptors>>();
     co_await kernel_.access_caller(
         [links, tracer = tracer_] { *links = tracer->attach_programs(); });
-    CAPFS_CO_ASSIGN_OR_RETURN(links_, std::move(*links));
+    if (!*links) co_return tl::unexpected(links->error());
+    tracer_->exchange_links(std::move(**links));
   }
   tracked_nodes_.try_emplace(node->id, TrackedNode{node});
   if (should_attach) tasks_.spawn(poll_while_tracking());
@@ -56,6 +69,8 @@ std::vector<PinnedPageMonitor::TrackedNode> PinnedPageMonitor::list_damaged_node
 void PinnedPageMonitor::collect_losses(bool includes_pinned_pages) {
   const PinTracer::Losses losses = tracer_->take_losses(includes_pinned_pages);
   for (const FileBlock& block : losses.blocks) {
+    // An earlier daemon may have tracked it.
+    if (const NodePointer node = nodes_.find_node(block.node_id)) restore_node(node);
     const auto entry = tracked_nodes_.find(block.node_id);
     if (entry != tracked_nodes_.end()) entry->second.lost_block_indexes.insert(block.index);
   }
@@ -147,8 +162,10 @@ Task<> PinnedPageMonitor::poll_while_tracking() {
              !tracked.node->is_writable();
     });
     std::ignore = co_await record_losses(std::nullopt);
+    if (list_damaged_nodes(std::nullopt).empty()) tracer_->confirm_losses();
   }
-  co_await kernel_.access_caller([links = std::exchange(links_, {})]() mutable { links.clear(); });
+  co_await kernel_.access_caller(
+      [links = tracer_->exchange_links({})]() mutable { links.clear(); });
 }
 
 }  // namespace capfs::fuse

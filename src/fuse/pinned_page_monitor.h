@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "fuse/nodes/node_table.h"
 #include "fuse/nodes/page_cache.h"
 #include "fuse/nodes/system_node_kernel.h"
 #include "fuse/tracing/pin_tracer.h"
@@ -15,9 +16,11 @@ namespace capfs::fuse {
 // loop. See journal/bugs/kb045-read-into-mapping.md.
 class PinnedPageMonitor {
  public:
-  // Does nothing if `tracer` is null.
+  // Does nothing if `tracer` is null. It may have the links of a predecessor.
   PinnedPageMonitor(EventLoop& loop, Client& client, SystemNodeKernel& kernel, PageCache& pages,
-                    std::unique_ptr<PinTracer> tracer);
+                    NodeTable& nodes, std::shared_ptr<PinTracer> tracer);
+  // Call for each restored writable node.
+  void restore_node(const NodePointer& node);
 
   // While this is true for a writable node, its page READs must not be answered.
   bool needs_tracking(const Node& node) const;
@@ -32,6 +35,8 @@ class PinnedPageMonitor {
   Task<Result<void>> prepare_sync(std::optional<InodeId> inode_id);
   // The same for close(), but without the pages that are still pinned.
   Task<Result<void>> prepare_close(InodeId inode_id);
+  // True while only this process knows of a loss.
+  bool has_unrecorded_losses() const { return tracer_ && tracer_->has_unrecorded_losses(); }
   // Call after the loop has stopped, before the client is destroyed.
   void cancel_tasks() { tasks_.cancel_all(); }
 
@@ -55,10 +60,10 @@ class PinnedPageMonitor {
   Client& client_;
   SystemNodeKernel& kernel_;
   PageCache& pages_;
+  NodeTable& nodes_;
+  // Has links while a node is tracked.
   const std::shared_ptr<PinTracer> tracer_;
   std::map<NodeId, TrackedNode> tracked_nodes_;
-  // Not empty while a node is tracked.
-  std::vector<FileDescriptor> links_;
   Semaphore attachment_lock_{loop_, 1};
   Semaphore recording_lock_{loop_, 1};
   TaskScope tasks_;

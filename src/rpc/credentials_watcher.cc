@@ -19,19 +19,6 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kExpiryWarningPeriod = 7 * 24h;
 constexpr Duration kExpiryWarningInterval = 1h;
 
-Result<Credentials> read_renewal(const Credentials& current) {
-  CAPFS_ASSIGN_OR_RETURN(Credentials renewal, read_credentials(current.file));
-  const auto get_key = [](const Credentials& credentials) {
-    const PeerIdentity& identity = credentials.identity;
-    return std::tie(credentials.authority_certificate, identity.role, identity.name,
-                    identity.scope);
-  };
-  if (get_key(renewal) == get_key(current)) return renewal;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} has another authority, role, name or restriction, which needs a restart",
-                    escape_bytes(current.file.native()));
-}
-
 void poll_credentials(const std::stop_token& stop_token, Credentials current,
                       const std::function<void(const Credentials&)>& handle_renewal) {
   set_thread_name("credentials");
@@ -64,6 +51,19 @@ void poll_credentials(const std::stop_token& stop_token, Credentials current,
 }
 
 }  // namespace
+
+Result<Credentials> read_renewal(const Credentials& current) {
+  CAPFS_ASSIGN_OR_RETURN(Credentials renewal, read_credentials(current.file));
+  const auto get_key = [](const Credentials& credentials) {
+    const PeerIdentity& identity = credentials.identity;
+    return std::tie(credentials.authority_certificate, identity.role, identity.name,
+                    identity.scope);
+  };
+  if (get_key(renewal) == get_key(current)) return renewal;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} has another authority, role, name or restriction, which needs a restart",
+                    escape_bytes(current.file.native()));
+}
 
 std::jthread watch_credentials(Credentials credentials,
                                std::function<void(const Credentials&)> handle_renewal) {

@@ -7,6 +7,9 @@
 
 namespace capfs {
 
+// Reads `current.file`. Fails unless it has the same authority, role, name and scope.
+Result<Credentials> read_renewal(const Credentials& current);
+
 // Starts a thread that reads `credentials.file` once a second, and calls `handle_renewal` with each
 // new certificate that has the same authority, role, name and scope. It logs any other content of
 // the file, and warns when the certificate in use is about to expire.

@@ -161,6 +161,7 @@ DirectReadCall inspect_direct_call(uint32_t thread_id, const SystemCall& call, u
       has_other_threads(thread_id) ? std::nullopt : find_source_offset(thread_id, call);
   result.first_offset = position.value_or(offset);
   result.may_have_earlier_request = !position;
+  result.may_have_inherited_request = !position && previous->is_assumed;
   return result;
 }
 

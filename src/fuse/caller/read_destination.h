@@ -46,6 +46,8 @@ struct DirectReadCall {
   uint64_t first_offset = 0;
   // `first_offset` is that of the first inspected request, and another may have preceded it.
   bool may_have_earlier_request = false;
+  // An earlier daemon may have inspected that one.
+  bool may_have_inherited_request = false;
 };
 
 // A thread's last direct READ of a handle.
@@ -53,6 +55,8 @@ struct PreviousRead {
   uint64_t end_offset = 0;
   // Unset if the request was not inspected.
   std::optional<DirectReadCall> call{};
+  // An earlier daemon may have answered such a request.
+  bool is_assumed = false;
 };
 
 struct ReadDestination {

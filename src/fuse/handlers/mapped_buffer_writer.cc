@@ -47,6 +47,7 @@ void select_buffers(std::vector<MappedBuffer>& buffers, uint64_t skipped_size, u
 bool has_known_address(const ReadDestination& destination, uint64_t offset) {
   const std::optional<DirectReadCall>& call = destination.call;
   if (!destination.is_exact || !call || call->first_offset > offset) return false;
+  if (call->may_have_inherited_request) return !call->can_fill_request(UINT64_MAX);
   // Each request with a page of the mapping has been inspected.
   return !call->may_have_earlier_request ||
          !call->can_fill_request(destination.mapped_buffers.front().reply_offset);
@@ -71,6 +72,16 @@ bool matches_pinned_pages(const std::vector<MappedBuffer>& buffers,
 }
 
 }  // namespace
+
+MappedBufferWriter::MappedBufferWriter(const MountContext& context)
+    : context_(context),
+      inspection_counter_(
+          context.metrics.add_counter("capfs_fuse_read_inspections_total",
+                                      "Direct reads whose buffer was looked up in /proc")) {
+  for (const auto& [handle, record] : context.recorder.list_handles()) {
+    if ((record.flags & O_ACCMODE) == O_RDWR) track_node(record.node_id);
+  }
+}
 
 void MappedBufferWriter::track_node(NodeId node_id) {
   if (mapped_nodes_.insert(node_id).second) update_announcement();
@@ -163,6 +174,9 @@ Task<Result<std::vector<MappedBuffer>>> MappedBufferWriter::find_buffers(
     co_return std::vector<MappedBuffer>();
   }
   std::optional<PreviousRead> previous;
+  if (read.handle <= context_.recorder.get_handle_base()) {
+    previous = PreviousRead{.end_offset = read.offset, .is_assumed = true};
+  }
   const auto& reads = previous_reads_[read.handle];
   if (const auto entry = reads.find(caller.pid); entry != reads.end()) previous = entry->second;
   inspection_counter_.Increment();

@@ -16,11 +16,8 @@ namespace capfs::fuse {
 // loop. See journal/bugs/kb045-read-into-mapping.md.
 class MappedBufferWriter {
  public:
-  explicit MappedBufferWriter(const MountContext& context)
-      : context_(context),
-        inspection_counter_(
-            context.metrics.add_counter("capfs_fuse_read_inspections_total",
-                                        "Direct reads whose buffer was looked up in /proc")) {}
+  // Each O_RDWR descriptor of an earlier daemon counts as mapped.
+  explicit MappedBufferWriter(const MountContext& context);
 
   // Call before a page READ of a writable node is answered.
   void track_node(NodeId node_id);

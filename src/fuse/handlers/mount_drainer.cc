@@ -112,6 +112,10 @@ Task<Error> MountDrainer::run_attempt(const Options* options, Duration change_ti
       needs_release = true;
       readiness = make_error(ErrorCode::kTimeout, "change_count={} changes have not finished",
                              running_change_count_);
+    } else if (context_.pinned_pages.has_unrecorded_losses()) {
+      set_gate_paused(false);
+      needs_release = true;
+      readiness = make_error(ErrorCode::kTimeout, "the loss of a pinned page is being recorded");
     } else if (readiness = context_.client.check_inheritable(); !readiness || needs_release) {
       set_gate_paused(false);
       const Result<void> release =

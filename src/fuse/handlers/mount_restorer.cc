@@ -47,6 +47,7 @@ void MountRestorer::start_restoration(RestartState* state, NodeRecorder* nodes,
       continue;
     }
     handles_.restore_handle(*node, handle, record);
+    if (node->is_writable()) context_.pinned_pages.restore_node(node);
     handles.emplace_back(handle, record);
   }
   context_.connection.inherit_requests(std::move(requests));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/random.h>
 
 #include <fstream>
 #include <thread>
@@ -21,7 +22,8 @@ std::optional<MountRecord> read_record(const std::filesystem::path& path,
                                        const std::string& instance_id) {
   std::string recorded_instance_id;  // Differs after a reboot.
   MountRecord record;
-  std::ifstream(path) >> recorded_instance_id >> record.device_number >> record.daemon_id;
+  std::ifstream(path) >> recorded_instance_id >> record.device_number >> record.daemon_id >>
+      record.socket_key;
   if (recorded_instance_id != instance_id) return std::nullopt;
   return record;
 }
@@ -107,8 +109,19 @@ Result<MountLock> MountLock::acquire(const std::filesystem::path& cache_director
 
 void MountLock::load_synced_files() { synced_files_ = read_synced_files(path_, instance_id_); }
 
-Result<void> MountLock::record_mount(dev_t device_number) const {
-  const std::string text = fmt::format("{} {} {}\n", instance_id_, device_number, getpid());
+Result<void> MountLock::check_write_access(const std::filesystem::path& cache_directory) {
+  const std::filesystem::path path = cache_directory / kFileName;
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  return check_system_call(file.get(), "open", path);
+}
+
+Result<void> MountLock::record_mount(dev_t device_number) {
+  mount_ = {device_number, static_cast<uint32_t>(getpid())};
+  if (getrandom(&mount_.socket_key, sizeof(mount_.socket_key), 0) < 0) {
+    return make_system_error(errno, "getrandom");
+  }
+  const std::string text = fmt::format("{} {} {} {}\n", instance_id_, device_number,
+                                       mount_.daemon_id, mount_.socket_key);
   return check_system_call(pwrite(file_.get(), text.data(), text.size(), 0), "write", path_);
 }
 

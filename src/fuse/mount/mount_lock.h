@@ -15,13 +15,14 @@ namespace capfs::fuse {
 
 struct MountRecord {
   dev_t device_number = 0;
-  uint32_t daemon_id = 0;  // Release 0.2.0 does not write it.
+  uint32_t daemon_id = 0;   // Release 0.2.0 does not write it.
+  uint64_t socket_key = 0;  // Random, and unknown to other users. Release 0.5.0 does not write it.
 };
 
 // A lock in the cache directory that a daemon shares with its watchdog. A new daemon ends its
 // predecessor's sessions at once, so the kernel must no longer serve what it cached under them.
-// The file begins with "INSTANCE_ID DEVICE_NUMBER DAEMON_ID" while those caches may be valid.
-// Otherwise it begins with "-", or with "-INSTANCE_ID [INODE_ID SESSION_ID]... end".
+// The file begins with "INSTANCE_ID DEVICE_NUMBER DAEMON_ID SOCKET_KEY" while those caches may be
+// valid. Otherwise it begins with "-", or with "-INSTANCE_ID [INODE_ID SESSION_ID]... end".
 class MountLock {
  public:
   // Waits until the previous holders have exited, or fails with kBusy after about `lease_duration`.
@@ -38,9 +39,12 @@ class MountLock {
   static std::optional<MountRecord> find_mount(const std::filesystem::path& cache_directory,
                                                const std::string& instance_id);
 
+  static Result<void> check_write_access(const std::filesystem::path& cache_directory);
+
   int get_descriptor() const { return file_.get(); }
   // Call before the first reply that the kernel may cache.
-  Result<void> record_mount(dev_t device_number) const;
+  Result<void> record_mount(dev_t device_number);
+  const MountRecord& get_mount() const { return mount_; }
   // `synced_files` are for the next mount's ClientOptions.
   void record_invalidation(const std::vector<SyncedFile>& synced_files = {}) const;
   // Reads those of the last record_invalidation(), which another process may have called.
@@ -54,6 +58,7 @@ class MountLock {
   std::filesystem::path path_;
   std::string instance_id_;
   FileDescriptor file_;
+  MountRecord mount_;
   std::vector<SyncedFile> synced_files_;
 };
 

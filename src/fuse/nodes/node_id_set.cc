@@ -9,7 +9,7 @@ void NodeIdSet::insert_node(NodeId node_id) {
     NodeId old_id = slot;
     return (old_id == 0 && slot.compare_exchange_strong(old_id, node_id)) || old_id == node_id;
   };
-  if (std::ranges::none_of(slots_, try_store)) has_overflowed_ = true;
+  if (node_id == 0 || std::ranges::none_of(slots_, try_store)) has_overflowed_ = true;
   has_nodes_ = true;
 }
 

@@ -12,7 +12,9 @@ namespace capfs::fuse {
 // are zero.
 class NodeIdSet {
  public:
+  // The ID 0 causes an overflow.
   void insert_node(NodeId node_id);
+  bool is_empty() const { return !has_nodes_; }
   // True for all nodes after an overflow.
   bool may_contain(NodeId node_id) const;
   // Removes and returns the nodes. The ID 0 stands for those that did not fit.

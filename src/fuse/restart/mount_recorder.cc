@@ -32,9 +32,12 @@ std::vector<std::pair<FileHandle, HandleRecord>> MountRecorder::take_inherited_h
     add_handle(handle, record);
   }
   // Only now, because this daemon may crash too.
-  for (const auto& [inode_id, record] : unsaved_files_.list_records()) {
-    unsaved_files_.erase_record(inode_id);
+  const auto unsaved_files = unsaved_files_.list_records();
+  if (!unsaved_files.empty() || state_.has_unlisted_lost_pages ||
+      !state_.lost_page_nodes.is_empty()) {
+    state_.client.has_unreported_loss = true;
   }
+  for (const auto& [inode_id, record] : unsaved_files) unsaved_files_.erase_record(inode_id);
   state_.lost_page_nodes.take_nodes();
   state_.has_unlisted_lost_pages = false;
   return handles;
@@ -77,6 +80,8 @@ void MountRecorder::add_handle(FileHandle handle, HandleRecord record) {
   copy_link_hint(record);
   handles_.put_record(handle, record);
   file_handles_.emplace(record.inode_id, handle);
+  // A crash makes a new file incomplete before its first write.
+  if (client_.has_unsaved_writes(record.inode_id)) record_write(record.inode_id);
 }
 
 void MountRecorder::change_handle(FileHandle handle,
@@ -142,7 +147,10 @@ void MountRecorder::update_file(InodeId inode_id) {
   const bool has_locks = client_.has_locks(inode_id);
   change_file_handles(inode_id, [&](FileHandle handle, HandleRecord& record) {
     // The end of a session drops the locks and the buffered writes, and the handle keeps failing.
-    if (!has_locks && client_.check_locks(handle)) record.may_have_lock = false;
+    if (record.may_have_lock && client_.check_locks(handle) &&
+        client_.list_lock_owners(handle).empty()) {
+      record.may_have_lock = false;
+    }
     copy_handle_state(handle, record);
   });
   if (client_.has_unsaved_writes(inode_id)) return;

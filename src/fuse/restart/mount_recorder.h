@@ -22,6 +22,9 @@ class MountRecorder {
 
   // Returns the descriptors of the previous daemon, with the losses that a crash has caused.
   std::vector<std::pair<FileHandle, HandleRecord>> take_inherited_handles();
+  std::vector<std::pair<FileHandle, HandleRecord>> list_handles() const {
+    return handles_.list_records();
+  }
   // Empty after a crash.
   std::map<FileHandle, std::vector<LockOwner>> take_inherited_lock_owners();
   // Makes the records exact, and adds the owners of locks. Call it just before a drained exit.

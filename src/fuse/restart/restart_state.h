@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "client/client_records.h"
 #include "fuse/entries/rename_barrier.h"
 #include "fuse/nodes/gate_event_records.h"
 #include "fuse/nodes/node_id_set.h"
@@ -110,7 +111,8 @@ inline constexpr int kRestartStateSignal = SIGUSR1;
 // Shared by the supervisor and by all its daemons and their watchdogs. Initially zero.
 struct RestartState {
   // A takeover needs the same value in both programs. Raise it with each change to the layout or
-  // the meaning of this state, of the passed descriptors, or of the reply to FUSE_INIT.
+  // the meaning of this state, of the passed descriptors and BPF maps, or of the reply to
+  // FUSE_INIT.
   static constexpr uint32_t kFormatVersion = 2;
 
   using NodeRecords = RecordTable<NodeRecord, size_t{1} << 23>;
@@ -181,6 +183,7 @@ struct RestartState {
   NodeIdSet lost_page_nodes;
   std::atomic<bool> has_unlisted_lost_pages;
 
+  ClientRecords client;
   GateEventRecords gate_events;
   NodeRecords::Storage nodes;
   DirectoryRecords::Storage directories;

@@ -10,9 +10,17 @@
 namespace capfs::fuse {
 
 Result<std::unique_ptr<BpfObject>> BpfObject::load(std::span<const unsigned char> object_file,
-                                                   size_t state_size) {
+                                                   size_t state_size,
+                                                   const BpfDescriptors& inherited_maps) {
   std::unique_ptr<BpfObject> result(new BpfObject());
   result->object_ = bpf_object__open_mem(object_file.data(), object_file.size(), nullptr);
+  for (const auto& [name, descriptor] : inherited_maps) {
+    if (result->object_ == nullptr) break;
+    bpf_map* map = bpf_object__find_map_by_name(result->object_, name.c_str());
+    if (map != nullptr && bpf_map__reuse_fd(map, descriptor.get()) != 0) {
+      return make_system_error(errno, fmt::format("cannot inherit the BPF map={}", name));
+    }
+  }
   if (result->object_ == nullptr || bpf_object__load(result->object_) != 0) {
     return make_system_error(
         errno, "cannot load the BPF programs, which require CAP_SYS_ADMIN and Linux 6.12 with BTF");
@@ -36,6 +44,18 @@ int BpfObject::find_program(const char* name) const {
 
 int BpfObject::find_map(const char* name) const {
   return bpf_object__find_map_fd_by_name(object_, name);
+}
+
+std::vector<int> BpfObject::list_descriptors() const {
+  std::vector<int> descriptors;
+  for (bpf_map* map = nullptr; (map = bpf_object__next_map(object_, map)) != nullptr;) {
+    descriptors.push_back(bpf_map__fd(map));
+  }
+  for (bpf_program* program = nullptr;
+       (program = bpf_object__next_program(object_, program)) != nullptr;) {
+    descriptors.push_back(bpf_program__fd(program));
+  }
+  return descriptors;
 }
 
 Result<FileDescriptor> BpfObject::attach_program(const char* name) const {

@@ -15,13 +15,6 @@ enum {
   kUnknownPinCount = 1 << 30,
 };
 
-struct RemovedPage {
-  __u64 node_id;
-  __u64 page_index;
-  // Its pins at the removal, without those of repaired reads.
-  __s64 foreign_pin_count;
-};
-
 struct PinSearch {
   struct folio* folio;
   struct FolioArray folios;

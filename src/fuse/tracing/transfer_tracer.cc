@@ -32,9 +32,11 @@ uint64_t find_ring_position_flag() {
 
 }  // namespace
 
-Result<std::unique_ptr<TransferTracer>> TransferTracer::load(dev_t device_number) {
+Result<std::unique_ptr<TransferTracer>> TransferTracer::load(dev_t device_number,
+                                                             BpfDescriptors inherited) {
   std::unique_ptr<TransferTracer> result(new TransferTracer());
-  CAPFS_ASSIGN_OR_RETURN(result->object_, BpfObject::load(kObjectFile, sizeof(TransferState)));
+  CAPFS_ASSIGN_OR_RETURN(result->object_,
+                         BpfObject::load(kObjectFile, sizeof(TransferState), inherited));
   auto& state = result->object_->get_state<TransferState>();
   state.device_number = encode_kernel_device_number(device_number);
   state.page_size = getpagesize();
@@ -43,7 +45,13 @@ Result<std::unique_ptr<TransferTracer>> TransferTracer::load(dev_t device_number
                          result->object_->run_program("find_addresses"));
   result->can_recognize_rings_ = has_symbols != 0 && state.ring_position_flag != 0;
   CAPFS_ASSIGN_OR_RETURN(result->link_, result->object_->attach_program("observe_request"));
+  // The predecessor's link has observed the requests until now.
+  inherited.clear();
   return result;
+}
+
+std::map<std::string, int> TransferTracer::list_descriptors() const {
+  return {{".bss", object_->find_map(".bss")}, {"observe_request", link_.get()}};
 }
 
 std::optional<TransferContext> TransferTracer::find_transfer(const fuse_in_header& header) const {

@@ -14,7 +14,10 @@ namespace capfs::fuse {
 class TransferTracer {
  public:
   // Starts to observe the mount with `device_number`. Fails like BpfObject::load().
-  static Result<std::unique_ptr<TransferTracer>> load(dev_t device_number);
+  // With the result of a predecessor's list_descriptors(), it also knows the earlier requests.
+  static Result<std::unique_ptr<TransferTracer>> load(dev_t device_number,
+                                                      BpfDescriptors inherited = {});
+  std::map<std::string, int> list_descriptors() const;
 
   // For an unanswered direct READ or WRITE. Returns nullopt if a later request has reused its slot,
   // and before Linux 6.18 for a caller outside the PID namespace.

@@ -66,6 +66,7 @@ bool Handover::prepare_kernel(const JobThread& gate_thread) {
   } else {
     spdlog::warn("the mount daemon has died: holding the requests for its successor");
   }
+  const BpfDescriptors pin_links = attach_pin_tracer();
   hold_received_requests();
   invalidate_nodes();
   while (!gate_thread.is_idle()) hold_next_request();
@@ -85,7 +86,24 @@ bool Handover::prepare_kernel(const JobThread& gate_thread) {
   invalidate_nodes();
   // A page WRITE that the daemon had received may have outlasted its page.
   hold_received_requests();
+  // No tracer observes these pages from now on. A drained daemon has passed its own.
+  if (!pin_links.empty()) record_endangered_nodes();
   return is_connected(resources_.device);
+}
+
+BpfDescriptors Handover::attach_pin_tracer() {
+  if (is_drained_ || resources_.pins == nullptr || !resources_.pins->is_in_use()) return {};
+  // Without the daemon's links, such a page may have been written and freed unobserved.
+  record_endangered_nodes();
+  Result<BpfDescriptors> links = resources_.pins->attach_programs();
+  if (!links) changed_nodes_.insert_node(0);
+  return std::move(links).value_or(BpfDescriptors());
+}
+
+void Handover::record_endangered_nodes() {
+  for (const NodeId node_id : resources_.pins->take_endangered_nodes()) {
+    changed_nodes_.insert_node(node_id);
+  }
 }
 
 void Handover::publish_state() {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "fuse/restart/restart_state.h"
+#include "fuse/tracing/pin_tracer.h"
 #include "fuse/watchdog/job_thread.h"
 #include "fuse/watchdog/split_invalidation.h"
 #include "fuse/watchdog/watchdog_process.h"
@@ -38,6 +39,9 @@ class Handover {
     bool is_truncation = false;
   };
 
+  // Keeps observing the pinned pages of a crashed daemon. Returns the links.
+  BpfDescriptors attach_pin_tracer();
+  void record_endangered_nodes();
   bool is_executable(std::string_view message) const;
   // Returns false if the kernel's queue is empty.
   bool hold_next_request();

@@ -1,5 +1,6 @@
 #include "fuse/watchdog/watchdog.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -26,8 +27,12 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                                                   const ReadGate* gate, MountLock lock,
                                                   uint32_t shard_count, Duration lease_duration,
                                                   SessionCloser session_closer,
-                                                  RestartState* restart) {
-  CAPFS_RETURN_IF_ERROR(lock.record_mount(mount.get_device_number()));
+                                                  RestartState* restart, PinTracer* pins) {
+  if (const Result<void> result = lock.record_mount(mount.get_device_number()); !result) {
+    // The jobs of a running mount must outlast a failure of the cache disk.
+    if (restart->generation == 1) return tl::unexpected(result.error());
+    spdlog::warn("no process can take over this mount: {}", result.error().message);
+  }
   std::unique_ptr<Watchdog> watchdog(
       new Watchdog(device, mount.get_device_number(), gate, std::move(lock)));
   void* memory = mmap(nullptr, sizeof(WatchdogState), PROT_READ | PROT_WRITE,
@@ -63,7 +68,8 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .lock = &watchdog->lock_,
                           .lease_duration = lease_duration,
                           .session_closer = std::move(session_closer),
-                          .restart = restart});
+                          .restart = restart,
+                          .pins = pins});
   }
   restart->watchdog_id = watchdog->process_id_;
   watchdog->state_->exit_detector.watch_current_thread();

@@ -17,6 +17,7 @@
 namespace capfs::fuse {
 
 class KernelMount;
+class PinTracer;
 class ReadGate;
 struct RestartState;
 struct WatchdogState;
@@ -37,7 +38,7 @@ class Watchdog final : public NodeWatcher {
                                                  const ReadGate* gate, MountLock lock,
                                                  uint32_t shard_count, Duration lease_duration,
                                                  SessionCloser session_closer,
-                                                 RestartState* restart);
+                                                 RestartState* restart, PinTracer* pins);
   // Ends the process, so the kernel's caches must be invalid. After an abort, the process stays to
   // keep the read gate closed.
   ~Watchdog() override;

@@ -533,12 +533,16 @@ void run_watchdog_process(const WatchdogResources& resources) {
   set_thread_name("capfs-watchdog");
   // Busy jobs must not delay an invalidation. The threads inherit this.
   setpriority(PRIO_PROCESS, 0, PRIO_MIN);
-  close_other_descriptors(
+  std::vector<int> kept_descriptors =
+      resources.pins == nullptr ? std::vector<int>() : resources.pins->list_object_descriptors();
+  kept_descriptors.insert(
+      kept_descriptors.end(),
       {STDERR_FILENO, resources.device, resources.forwarding_socket,
        resources.spool->get_descriptor(), resources.lock->get_descriptor(),
        resources.mount->get_namespace_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_descriptor(),
        resources.gate == nullptr ? -1 : resources.gate->get_enabling_descriptor()});
+  close_other_descriptors(std::move(kept_descriptors));
   initialize_log();
   WatchdogProcess process(resources);
   const std::optional<std::vector<SyncedFile>> synced_files = process.run();

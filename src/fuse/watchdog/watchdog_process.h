@@ -80,6 +80,7 @@ struct WatchdogResources {
   Duration lease_duration;
   Watchdog::SessionCloser session_closer;
   RestartState* restart;
+  PinTracer* pins;  // May be null.
 };
 
 // Makes splice() and asynchronous reads fail after the connection has ended, instead of reporting
