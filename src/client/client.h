@@ -217,6 +217,8 @@ class Client {
   // As read_directory(), for the trash entries. See TrashManager for the permissions of both.
   Task<Result<DirectoryPage>> read_trash(InodeId directory_id, std::string after_name);
   Task<Result<void>> change_trash(proto::TrashOperation operation);
+  // Asks the shard, because a scan raises a trash retention without a revoke.
+  Task<Result<proto::DirectoryPolicy>> read_policy(InodeId directory_id);
   // Call after the rename of a directory. Resumes after KernelCache::follow_move() of its holders.
   Task<> announce_move(InodeId directory_id, std::string name);
   // Call from KernelCache::observe_name_revoke(), to be such a holder again right after the change.

@@ -49,6 +49,7 @@ class NamespaceOperations {
   Task<Result<void>> rename(proto::RenameOperation operation);
   Task<Result<DirectoryPage>> read_trash(InodeId directory_id, std::string after_name);
   Task<Result<void>> change_trash(proto::TrashOperation operation);
+  Task<Result<proto::DirectoryPolicy>> read_policy(InodeId directory_id);
   Task<> announce_move(InodeId directory_id, std::string name);
   void request_move_announcement(InodeId directory_id);
   // See proto::RecoverOperation.
@@ -57,6 +58,9 @@ class NamespaceOperations {
   Task<Result<void>> record_sync(InodePointer file);
 
  private:
+  // Asks the shard, whatever the cache has.
+  Task<Result<proto::ReadDirectoryResponse>> query_directory(InodeId directory_id,
+                                                             proto::ReadDirectoryRequest request);
   struct Entry {
     InodePointer parent;
     std::string name;

@@ -173,6 +173,7 @@ class DataServerImplementation final : public DataServer {
     response.set_is_full(space.available_bytes < kMaxChunkSize);
     response.set_total_bytes(space.total_bytes);
     response.set_available_bytes(space.available_bytes);
+    response.set_retained_garbage_bytes(collector_.get_retained_bytes());
     response.set_chunk_count(store_->get_chunk_count());
     response.set_stored_bytes(store_->get_stored_bytes());
     response.set_transferred_bytes(store_->get_transferred_bytes());

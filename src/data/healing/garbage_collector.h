@@ -14,6 +14,8 @@ class GarbageCollector {
  public:
   GarbageCollector(ServerContext& context, ShardQueries& queries);
 
+  uint64_t get_retained_bytes() const { return garbage_.get_queued_bytes(); }
+
  private:
   struct ShardProgress {
     // The candidates up to this garbage generation are examined, or else the scan will reach them.

@@ -17,6 +17,7 @@ class GarbageQueue {
   void add_garbage(const ChunkKey& key);
   // Deletes the chunks that are past the retention time or beyond the bounds. Call it regularly.
   void delete_expired_garbage();
+  uint64_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
   struct Entry {
