@@ -245,6 +245,8 @@ std::vector<InodeId> CapabilityReleaser::find_progressing_revokes(ShardId shard_
     if (std::exchange(inode->writes.has_recent_writeback, false) || is_flushing ||
         inode->is_waiting_for_space || loop_.get_time() < inode->protection_deadline ||
         (inode->starved_read_count > 0 && inode->can_use(kSharedBits)) ||
+        // An eviction would not remove the pages any sooner.
+        (inode->is_invalidating_kernel && kernel_cache_.is_waiting_for_application(inode_id)) ||
         get_remaining_hold_time(*inode, options_, loop_.get_time()) > 0s) {
       inode_ids.push_back(inode_id);
     }
