@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "fuse/mount/memory_reclaim.h"
+#include "fuse/mount/own_cgroups.h"
+
 namespace capfs::fuse {
 namespace {
 
@@ -43,13 +46,21 @@ PagePrefetcher::PagePrefetcher(const MountContext& context, KernelReadAhead& rea
     : context_(context),
       read_ahead_(read_ahead),
       thread_count_(count_prefetch_threads(context)),
+      cgroups_(find_charged_cgroups()),
       byte_counter_(context.metrics.add_counter(
           "capfs_fuse_prefetched_page_bytes_total",
           "Bytes of the page cache that the daemon has requested for sequential readers")),
       call_slots_(context.loop, kMaxThreadCount) {}
 
 bool PagePrefetcher::is_enabled_for(uint64_t file_size) const {
-  return thread_count_ > 0 && file_size >= kMinFileSize;
+  return thread_count_ > 0 && file_size >= kMinFileSize && !has_memory_limit();
+}
+
+// The pages are charged to the daemon for as long as they are cached, and any job can lock or pin
+// any number of them later.
+bool PagePrefetcher::has_memory_limit() const {
+  return std::ranges::any_of(
+      cgroups_, [](const auto& cgroup) { return read_memory_limit(cgroup).has_value(); });
 }
 
 void PagePrefetcher::add_handle(Node& node, FileHandle handle) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <set>
 #include <unordered_map>
@@ -18,7 +19,8 @@ class PagePrefetcher {
   // `read_ahead` must outlive this object.
   PagePrefetcher(const MountContext& context, KernelReadAhead& read_ahead);
 
-  // False for a small file, on a machine with too few cores, and with --no-page-prefetch.
+  // False for a small file, on a machine with too few cores, with --no-page-prefetch, and under a
+  // memory limit.
   bool is_enabled_for(uint64_t file_size) const;
   // Call for a descriptor of such a file that reads through the page cache.
   void add_handle(Node& node, FileHandle handle);
@@ -55,6 +57,7 @@ class PagePrefetcher {
     bool is_running = false;
   };
 
+  bool has_memory_limit() const;
   bool can_prefetch(const Stream& stream) const;
   void count_descriptor(Node& node, int increment) const;
   void reply_open(const Stream& stream, Request& request);
@@ -64,6 +67,7 @@ class PagePrefetcher {
   const MountContext context_;
   KernelReadAhead& read_ahead_;
   const size_t thread_count_;
+  const std::vector<std::filesystem::path> cgroups_;
   Counter& byte_counter_;
   Semaphore call_slots_;
   std::unordered_map<FileHandle, std::shared_ptr<Stream>> streams_;

@@ -10,9 +10,7 @@
 #include "fuse/mount/own_cgroups.h"
 
 namespace capfs::fuse {
-namespace {
 
-// Returns the lowest limit of the cgroup and its ancestors, unless the machine has less memory.
 std::optional<uint64_t> read_memory_limit(const std::filesystem::path& cgroup) {
   const auto machine_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
   std::ifstream statistics(cgroup / "memory.stat");
@@ -20,10 +18,16 @@ std::optional<uint64_t> read_memory_limit(const std::filesystem::path& cgroup) {
   for (uint64_t value = 0; statistics >> name >> value;) {
     if (name == "hierarchical_memory_limit" && value < machine_bytes) return value;
   }
-  return std::nullopt;
+  uint64_t min_bytes = machine_bytes;
+  std::error_code error;
+  for (auto path = cgroup / ""; exists(path / "cgroup.controllers", error); path /= "..") {
+    for (const char* file_name : {"memory.max", "memory.high"}) {
+      if (uint64_t value = 0; std::ifstream(path / file_name) >> value)
+        min_bytes = std::min(min_bytes, value);
+    }
+  }
+  return min_bytes < machine_bytes ? std::optional(min_bytes) : std::nullopt;
 }
-
-}  // namespace
 
 void request_io_flusher_state() { prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL); }
 

@@ -63,4 +63,8 @@ std::vector<std::filesystem::path> find_memory_cgroups() {
   return find_own_directories("memory", /*includes_version_2=*/false);
 }
 
+std::vector<std::filesystem::path> find_charged_cgroups() {
+  return find_own_directories("memory", /*includes_version_2=*/true);
+}
+
 }  // namespace capfs::fuse

@@ -12,5 +12,7 @@ inline constexpr const char* kProcessListName = "cgroup.procs";
 std::vector<std::filesystem::path> find_freezable_cgroups();
 // The same for the version 1 memory controller.
 std::vector<std::filesystem::path> find_memory_cgroups();
+// The same for that controller and for version 2.
+std::vector<std::filesystem::path> find_charged_cgroups();
 
 }  // namespace capfs::fuse
