@@ -80,6 +80,9 @@ class ModelKernel : public NodeKernel {
                             Callback on_return) override;
   void lock_inode(NodeId node_id, absl::AnyInvocable<void(InodeLock)> on_locked) override;
   bool is_caller_asleep(uint32_t thread_id) override { return thread_id != size_changer_id_; }
+  Task<bool> may_continue_write(uint32_t thread_id) override {
+    co_return thread_id == size_changer_id_;
+  }
   Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) override;
   Task<> remove_read_gate(NodeId /*node_id*/) override { return preempt_thread(); }
 

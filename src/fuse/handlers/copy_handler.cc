@@ -37,7 +37,12 @@ HandlerTask CopyHandler::copy_range(Request* request, NodePointer source, NodeId
 
   CAPFS_CO_RETURN_IF_ERROR(images_.check_write(copy.handle));
   ++node->running_change_count;
-  const absl::Cleanup cleanup = [&] { --node->running_change_count; };
+  SizeState& state = node->size_state;
+  state.running_copy_offset = copy.offset;
+  const absl::Cleanup cleanup = [&] {
+    --node->running_change_count;
+    state.running_copy_offset = kUnboundedEnd;
+  };
   const CallerRights caller(context_.loop, context_.client, *request);
   CAPFS_CO_RETURN_IF_ERROR(
       co_await caller.clear_privileges(node->inode_id, /*keeps_set_id_bits=*/std::nullopt));
@@ -48,9 +53,9 @@ HandlerTask CopyHandler::copy_range(Request* request, NodePointer source, NodeId
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, copy.offset + copy.size));
   CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await context_.client.copy_range(copy));
   const uint64_t end_offset = copy.offset + size;
-  AnsweredCall call{.thread_id = thread_id, .has_hidden_zeroing = true};
-  // The kernel zeroes no page in place, so only a store through a mapping could be affected.
-  if (node->is_writable()) call.zeroed_bytes = make_page_range(copy.offset, size);
+  AnsweredCall call{.thread_id = thread_id, .has_hidden_zeroing = true, .copy_offset = copy.offset};
+  // The range can have pages only after a size update that was running when the request arrived.
+  if (state.size > copy.offset) call.zeroed_bytes = make_page_range(copy.offset, size);
   co_return co_await context_.sizes.answer_write(
       node, call, end_offset, end_offset, [&] { return request->reply(fuse_reply_write, size); });
 }

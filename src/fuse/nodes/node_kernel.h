@@ -80,6 +80,8 @@ class NodeKernel {
   // True if the thread sleeps or has exited. A thread does not sleep between the reply to a write
   // or a SETATTR and its change to i_size. False if the thread is not visible.
   virtual bool is_caller_asleep(uint32_t thread_id) = 0;
+  // False if the thread has certainly returned from a write whose request is answered.
+  virtual Task<bool> may_continue_write(uint32_t thread_id) = 0;
   // While the gate is closed, each read waits for the daemon before it loads i_size.
   virtual Task<Result<void>> set_read_gate(NodeId node_id, bool is_closed) = 0;
   // Frees an open gate, which keeps the inode in the kernel. The node must have no reader.

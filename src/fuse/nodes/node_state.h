@@ -126,8 +126,12 @@ struct AnsweredCall {
   std::optional<uint64_t> append_end_offset;
   // A WRITE at `write_end_offset` has arrived, so the call has returned or waits for that reply.
   bool is_suspended = false;
-  // It changes i_size no more, unless the daemon answers another request.
+  // It changes i_size no more, unless the daemon answers another request, or the call sleeps
+  // between two requests; see SizeState::may_grow_late().
   bool has_applied_size = false;
+  // A copy_file_range() discards the pages from this offset on, even dirty ones, and then raises
+  // i_size.
+  uint64_t copy_offset = kUnboundedEnd;
 };
 
 // An answered CREATE or MKNOD. Whenever its caller next runs, it assigns `size` to i_size, even if
@@ -145,10 +149,11 @@ struct WriteHistory {
 
   // Contains each value of SizeState::replaced_sizes.
   PageRange replaced_sizes{0, 0};
-  // Those of the AnsweredCall, if it is an append that may continue.
+  // Those of the AnsweredCall, if it is a write or a copy.
   uint32_t thread_id = 0;
   std::optional<uint64_t> write_end_offset{};
   std::optional<uint64_t> append_end_offset{};
+  uint64_t copy_offset = kUnboundedEnd;
 };
 
 // Maintained by the SizeSynchronizer.
@@ -163,6 +168,14 @@ struct SizeState {
     return answered_call && !answered_call->assigns_size &&
            answered_call->zeroed_bytes.overlaps(bytes);
   }
+  // True if the kernel may raise i_size above `size` without a request. A write can sleep in a page
+  // fault of its buffer after a reply. If that fails, it raises i_size to the end of that request.
+  bool may_grow_late() const { return answered_call && answered_call->write_end_offset > size; }
+  // Until the kernel raises i_size above it, a copy_file_range() may discard the pages from there.
+  uint64_t get_copy_offset() const {
+    return std::min(running_copy_offset,
+                    answered_call ? answered_call->copy_offset : kUnboundedEnd);
+  }
   // Call when no writer has the inode lock, or its holder loads i_size no more.
   void discard_replaced_sizes() {
     if (relation == SizeRelation::kEqual) clear_replaced_sizes();
@@ -176,6 +189,10 @@ struct SizeState {
   uint64_t size = 0;
   SizeRelation relation = SizeRelation::kEqual;
   std::optional<AnsweredCall> answered_call;
+  // That of an unanswered copy_file_range(); see AnsweredCall::copy_offset.
+  uint64_t running_copy_offset = kUnboundedEnd;
+  // The last size update has failed, because it would have raised i_size above get_copy_offset().
+  bool is_waiting_for_copy = false;
   std::list<AnsweredCreation> answered_creations;
   uint32_t lock_request_count = 0;  // The daemon's waiting requests for the inode lock.
   // The values of i_size that the daemon has replaced since it last knew the inode lock's holder.

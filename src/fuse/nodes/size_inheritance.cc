@@ -13,10 +13,11 @@ void SizeSynchronizer::record_history(Node& node, const std::optional<AnsweredCa
     sizes = {sizes.end == 0 ? min_size : std::min(sizes.begin, min_size),
              std::max(sizes.end, *state.replaced_sizes.rbegin() + 1)};
   }
-  if (call && call->append_end_offset) {
+  if (call && (call->write_end_offset || call->copy_offset != kUnboundedEnd)) {
     history.thread_id = call->thread_id;
     history.write_end_offset = call->write_end_offset;
     history.append_end_offset = call->append_end_offset;
+    history.copy_offset = call->copy_offset;
   }
   if (std::exchange(state.recorded_history, history) != history && record_handler_) {
     record_handler_(node.id, history);
@@ -27,11 +28,12 @@ Task<> SizeSynchronizer::restore_node(NodePointer node) {
   SizeState& state = node->size_state;
   const WriteHistory history = state.recorded_history;
   state.inherited_sizes = history.replaced_sizes;
-  if (history.append_end_offset) {
+  if (history.write_end_offset || history.copy_offset != kUnboundedEnd) {
     state.answered_call = {.thread_id = history.thread_id,
                            .final_relation = state.relation,
                            .write_end_offset = history.write_end_offset,
-                           .append_end_offset = history.append_end_offset};
+                           .append_end_offset = history.append_end_offset,
+                           .copy_offset = history.copy_offset};
   }
   if (const auto current = co_await kernel_.get_attributes(node->id)) {
     state.size = current->size;

@@ -15,6 +15,8 @@ constexpr Duration kPollInterval = 1ms;
 // Each time that an idle appender follows the size, the other client must flush.
 constexpr uint32_t kMaxFollowCount = 4;
 constexpr uint32_t kMaxLockRequestCount = 4;
+// A page fault in the buffer of a write can wait for the eviction of another client.
+constexpr int kLateGrowthTimeoutFactor = 30;
 constexpr size_t kMaxCopyThreadCount = 1024;
 // A file that is revoked again within this time keeps its gate closed, and needs no barrier.
 constexpr Duration kCopyBarrierDelay = 100ms;
@@ -24,6 +26,12 @@ bool may_have_entry_size(const Node& node) {
   const SizeState& state = node.size_state;
   return node.handles.total_count == 0 &&
          (state.has_other_entry_size || state.first_entry_size.value_or(state.size) != state.size);
+}
+
+// True if i_size may differ from SizeState::size.
+bool is_size_uncertain(const Node& node) {
+  const SizeState& state = node.size_state;
+  return state.relation != kEqual || state.may_grow_late() || may_have_entry_size(node);
 }
 
 // Call before the kernel lowers i_size to `new_size`.
@@ -109,7 +117,7 @@ Task<Semaphore::Permit> SizeSynchronizer::acquire_lock(std::unique_ptr<Semaphore
 bool SizeSynchronizer::needs_synchronization(const Node& node, uint64_t file_size) const {
   if (node.is_spooled()) return false;
   return !has_size(node, file_size) || node.has_unconfirmed_permissions ||
-         may_have_entry_size(node) || can_open_gate(node);
+         is_size_uncertain(node) || can_open_gate(node);
 }
 
 Task<Result<RevokeDelay>> SizeSynchronizer::synchronize_size(NodePointer node, uint64_t file_size,
@@ -144,6 +152,12 @@ Task<Result<RevokeDelay>> SizeSynchronizer::synchronize_size(NodePointer node, u
       co_await update_gate(node);
       co_return delay;
     }
+    if (!is_finished && state.is_waiting_for_copy) {
+      if (access_permit != nullptr) access_permit->reset();
+      delay.reset();
+      co_await poll_running_calls(node);
+      continue;
+    }
     waited_time += co_await poll_running_calls(node);
   }
   co_return make_timeout_error(*node, "the size update");
@@ -173,6 +187,7 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   SizeState& state = node->size_state;
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
   if (node->is_spooled()) co_return true;
+  state.is_waiting_for_copy = false;
   if (std::exchange(state.needs_ring_barrier, false))
     co_await kernel_.wait_for_readers(node->inode_id);
   Result<KernelAttributes> current = KernelAttributes{state.size, node->permissions};
@@ -181,7 +196,8 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
     call->has_applied_size = kernel_.is_caller_asleep(call->thread_id);
   // The call may change i_size after the observation, and then return.
   const bool is_size_pending = call && !call->has_applied_size;
-  if (state.relation != kEqual || may_have_entry_size(*node) || node->has_unconfirmed_permissions) {
+  const uint64_t copy_offset = state.get_copy_offset();
+  if (is_size_uncertain(*node) || node->has_unconfirmed_permissions) {
     current = co_await kernel_.get_attributes(node->id);
   }
   const uint64_t size = get_cached_size(*node).value_or(std::max(state.size, file_size));
@@ -194,6 +210,9 @@ Task<Result<bool>> SizeSynchronizer::try_synchronization(NodePointer node, uint6
   }
   CAPFS_CO_RETURN_IF_ERROR(current);
   if (may_restore_size(*node, size)) co_return false;
+  const uint64_t min_copy_offset = std::min(copy_offset, state.get_copy_offset());
+  state.is_waiting_for_copy = current->size <= min_copy_offset && min_copy_offset < size;
+  if (state.is_waiting_for_copy) co_return false;
   if (*current != target || state.size != size) {
     // The answered call could undo the change.
     if (is_size_pending && (!call || call->assigns_size || size < state.size)) co_return false;
@@ -329,7 +348,8 @@ bool SizeSynchronizer::needs_closed_gate(const Node& node) const {
   const SizeState& state = node.size_state;
   const SizeRelation relation =
       state.answered_call ? state.answered_call->final_relation : state.relation;
-  return relation != kEqual || get_cached_size(node).value_or(kUnboundedEnd) > state.size ||
+  return relation != kEqual || state.may_grow_late() ||
+         get_cached_size(node).value_or(kUnboundedEnd) > state.size ||
          capabilities_.is_incomplete(node.inode_id);
 }
 
@@ -457,8 +477,7 @@ Task<> SizeSynchronizer::update_gate(NodePointer node) {
 
 uint64_t SizeSynchronizer::prepare_entry_reply(Node& node) {
   SizeState& state = node.size_state;
-  if (state.relation != kEqual || may_have_entry_size(node) || node.pages.may_have_stores ||
-      node.is_spooled()) {
+  if (is_size_uncertain(node) || node.pages.may_have_stores || node.is_spooled()) {
     kernel_.invalidate_attributes(node.id);
   }
   if (node.is_spooled()) return node.spool.file->get_status().size;
@@ -469,7 +488,7 @@ uint64_t SizeSynchronizer::prepare_entry_reply(Node& node) {
 
 // A reader can sleep on such a page while it holds the last page, and so escape the barrier.
 void SizeSynchronizer::answer_reads_past_end(Node& node) {
-  if (node.size_state.relation == kUnknown) return;
+  if (node.size_state.relation == kUnknown || node.size_state.may_grow_late()) return;
   std::map<uint64_t, DeferredRead> reads;
   std::ranges::copy_if(
       node.pages.deferred_reads, std::inserter(reads, reads.end()),
@@ -521,6 +540,12 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
     CAPFS_CO_ASSIGN_OR_RETURN(*delay, std::move(result));
     co_return false;
   }
+  if (range.end > file_size && state.may_grow_late()) {
+    delay->reset();
+    if (access_permit != nullptr) access_permit->reset();
+    CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_late_growth(node));
+    co_return false;
+  }
   const auto may_be_zeroed = [&] {
     if (const auto& call = state.answered_call; call && call->has_hidden_zeroing &&
                                                 node->pages.may_have_stores &&
@@ -541,6 +566,24 @@ Task<Result<bool>> SizeSynchronizer::admit_page_reply(NodePointer node, uint64_t
     if (!may_be_zeroed()) co_return false;
   }
   co_return make_timeout_error(*node, "a page read");
+}
+
+// The inode lock does not prove the end of the call if its next holder waits for the READ's pages.
+Task<Result<void>> SizeSynchronizer::wait_for_late_growth(NodePointer node) {
+  const SizeState& state = node->size_state;
+  const TimePoint deadline = loop_.get_time() + timeout_ * kLateGrowthTimeoutFactor;
+  for (Duration interval = kPollInterval; state.may_grow_late(); interval += interval / 8) {
+    if (loop_.get_time() >= deadline) co_return make_timeout_error(*node, "a page read");
+    probe_answered_call(node);
+    if (co_await call_ended_.wait_for(interval) || !state.may_grow_late()) continue;
+    const AnsweredCall call = *state.answered_call;
+    if (!co_await kernel_.may_continue_write(call.thread_id) && state.may_grow_late() &&
+        state.answered_call->thread_id == call.thread_id &&
+        state.answered_call->write_end_offset == call.write_end_offset) {
+      end_answered_call(*node);
+    }
+  }
+  co_return {};
 }
 
 void SizeSynchronizer::observe_request(Node& node, uint32_t thread_id, bool holds_inode_lock) {
@@ -574,10 +617,15 @@ void SizeSynchronizer::observe_release(const NodePointer& node) {
 }
 
 void SizeSynchronizer::end_answered_call(Node& node) {
-  const auto call = std::exchange(node.size_state.answered_call, std::nullopt);
+  SizeState& state = node.size_state;
+  const bool may_have_grown = state.may_grow_late();
+  const auto call = std::exchange(state.answered_call, std::nullopt);
   if (!call) return;
+  if (may_have_grown) state.replaced_sizes.insert(*call->write_end_offset);
   record_history(node, std::nullopt);
-  set_relation(node, call->final_relation);
+  set_relation(node, may_have_grown ? kUnknown : call->final_relation);
+  if (may_have_grown && node.handles.total_count > 0)
+    start_synchronization(node.shared_from_this());
   call_ended_.notify_all();
 }
 

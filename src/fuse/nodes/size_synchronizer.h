@@ -23,6 +23,10 @@ using RevokeDelay = std::shared_ptr<void>;
 // 4. No page READ is answered with data that an unfinished call may still zero.
 // 5. While a readable descriptor is open and the file may exceed i_size, the read gate is closed.
 //    That includes an incomplete file.
+// 6. While an unfinished write may raise i_size above the file's size, the read gate is closed, and
+//    no page READ past the end of the file is answered.
+// 7. Only its caller raises i_size into the range of a copy_file_range(), so that range has no
+// page.
 //
 // A spooled node is exempt: it has no pages, and only the kernel knows its size in time.
 class SizeSynchronizer {
@@ -60,8 +64,8 @@ class SizeSynchronizer {
   // `file_size` is the size in a result of the client.
   bool needs_synchronization(const Node& node, uint64_t file_size) const;
   // Makes i_size a size that the file has had since it had `file_size`. Without `is_exact`, it
-  // requests no capability, and may leave a larger i_size. Fails after the timeout. It resets
-  // `access_permit` if it must wait for a running change.
+  // requests no capability, and may leave a larger i_size. Fails after the timeout, unless it waits
+  // for a copy. It resets `access_permit` if it must wait for a running change.
   Task<Result<RevokeDelay>> synchronize_size(NodePointer node, uint64_t file_size, bool is_exact,
                                              Semaphore::Permit* access_permit = nullptr);
   // Synchronizes under the inode lock, so that a series of writes cannot delay it.
@@ -94,7 +98,7 @@ class SizeSynchronizer {
   void prepare_attribute_reply(const Node& node, uint64_t file_size) {
     if (node.is_spooled()) return;
     // For a new modification time, the kernel would remove the pages, even those that a read pins.
-    if (!has_size(node, file_size) || node.pages.may_have_stores)
+    if (!has_size(node, file_size) || node.size_state.may_grow_late() || node.pages.may_have_stores)
       kernel_.invalidate_attributes(node.id);
   }
 
@@ -168,6 +172,7 @@ class SizeSynchronizer {
   Task<Semaphore::Permit> acquire_lock(std::unique_ptr<Semaphore>& lock);
   Task<> lower_size(NodePointer node, KernelAttributes attributes, RevokeDelay delay);
   Task<> wait_for_truncation(NodePointer node, Promise<> completion, RevokeDelay delay);
+  Task<Result<void>> wait_for_late_growth(NodePointer node);
   void record_page_reply(Node& node, uint64_t unique, PageRange range);
   // Requires the size lock. The caller raises the size before it suspends.
   Task<Result<void>> remove_padding(NodePointer node, uint64_t new_size);

@@ -500,6 +500,21 @@ bool SystemNodeKernel::is_caller_asleep(uint32_t thread_id) {
           (kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH));
 }
 
+// A write waits for locked pages only before its first request, and after it has raised i_size.
+Task<bool> SystemNodeKernel::may_continue_write(uint32_t thread_id) {
+  if (!can_read_stack(thread_id)) co_return true;
+  const Promise<bool> promise = submit_work(*tracer_pool_, [thread_id] {
+    const std::string stack = read_stable_stack(thread_id);
+    if (stack.empty()) return is_thread_alive(thread_id);
+    // A deep stack, as in memory reclaim, is truncated before the outer frames.
+    constexpr int64_t kMaxFrameCount = 64;
+    return std::ranges::count(stack, '\n') >= kMaxFrameCount ||
+           (has_stack_frame(stack, "fuse_direct_io") &&
+            !has_stack_frame(stack, "invalidate_inode_pages2"));
+  });
+  co_return (co_await promise.wait_for(timeout_)).value_or(true);
+}
+
 Task<Result<void>> SystemNodeKernel::enable_read_gate() {
   if (gate_ == nullptr || is_gate_enabled_) co_return {};
   CAPFS_CO_RETURN_IF_ERROR(co_await run_short_call(
