@@ -45,11 +45,24 @@ Result<void> copy_extended_attributes(const Path& source, const Path& target) {
   return {};
 }
 
-// If the caller may not set the owner, removes the set-ID bits from `status`.
+// Returns false if the caller may not make the change.
+Result<bool> try_owner_change(const Path& target, uid_t uid, gid_t gid) {
+  const int result = lchown(target.c_str(), uid, gid);
+  if (result != 0 && (errno == EPERM || errno == EINVAL)) return false;
+  CAPFS_RETURN_IF_ERROR(check_system_call(result, "lchown", target));
+  return true;
+}
+
+// If the caller may not set the owner, removes the set-ID bits from `status`. If it may not set the
+// group either, leaves the new group only the permissions that its members had as others.
 Result<void> copy_owner(struct stat& status, const Path& target) {
-  if (lchown(target.c_str(), status.st_uid, status.st_gid) == 0) return {};
-  if (errno != EPERM && errno != EINVAL) return check_system_call(-1, "lchown", target);
+  CAPFS_ASSIGN_OR_RETURN(const bool has_owner,
+                         try_owner_change(target, status.st_uid, status.st_gid));
+  if (has_owner) return {};
   if (!S_ISDIR(status.st_mode)) status.st_mode &= ~mode_t{S_ISUID | S_ISGID};
+  CAPFS_ASSIGN_OR_RETURN(const bool has_group,
+                         try_owner_change(target, static_cast<uid_t>(-1), status.st_gid));
+  if (!has_group) status.st_mode &= ~mode_t{S_IRWXG} | ((status.st_mode & S_IRWXO) << 3);
   return {};
 }
 
@@ -119,7 +132,7 @@ TreeCloner::~TreeCloner() {
 }
 
 Result<void> TreeCloner::build_clone() {
-  struct stat parent{};
+  struct stat parent {};
   const Path parent_path = destination_.parent_path();
   CAPFS_RETURN_IF_ERROR(check_system_call(stat(parent_path.c_str(), &parent), "stat", parent_path));
   return clone_entry(source_, temporary_path_, get_shard_id(parent.st_ino));
