@@ -13,4 +13,4 @@ The daemon reads the caller's capabilities and `uid_map` only after a refusal, a
 
 **Tests:** `sticky_directory_race_removes_root_file.py`, `root_squash_race_removes_root_file.py`, `CallerPermissionTest`.
 
-**Not covered:** the shard does not know a caller's groups, so a change of an entry can still follow a concurrent `chmod` of its directory.
+**Not covered:** a change of an entry could still follow a concurrent `chmod` of its directory, until the fix of KB585.

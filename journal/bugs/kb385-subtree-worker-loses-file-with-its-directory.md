@@ -22,4 +22,6 @@ A client that lies can only let a holder keep a file that the client itself may 
 **Limits.** The ancestors are those at the move. If the directory then leaves the subtree and is removed, the holder has the file again, as it has any other file that left with its directory.
 A client that holds no capability on the destination knows no ancestors, and the removed directory then counts as outside.
 
+The second fix of [KB36](kb036-subtree-worker-keeps-moved-file.md) removed the first limit: the ancestors are now those at the removal of the last link.
+
 **Test.** `subtree_worker_loses_file_moved_within_subtree.py`.

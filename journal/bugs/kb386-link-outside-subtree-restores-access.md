@@ -20,6 +20,6 @@ An unlink keeps the record, so a descriptor survives the removal of its link. A 
 
 **Cost.** Up to 8 inode IDs in a file that was moved and then linked.
 
-**Remains.** A ninth directory clears the record, and the pin counts as for any file with several links.
+A ninth directory cleared the record, and the pin counted again, until the second fix of [KB36](kb036-subtree-worker-keeps-moved-file.md).
 
 **Tests.** `subtree_worker_follows_linked_file.py`, `SubtreeTest.OpenFileThatIsMovedOutIsRefusedAfterLinksOutside`, `MovedFileTest.*`.

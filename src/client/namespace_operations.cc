@@ -54,6 +54,12 @@ const proto::Attributes* find_reported_name(const proto::OperationReply& reply, 
   return nullptr;
 }
 
+// For LinkRecord::last_ancestor_ids of a file that loses its last link in `directory_id`.
+void add_ancestors(const InodeTable& inodes, InodeId directory_id,
+                   google::protobuf::RepeatedField<InodeId>& ancestor_ids) {
+  for (const InodeId inode_id : inodes.list_ancestors(directory_id)) ancestor_ids.Add(inode_id);
+}
+
 }  // namespace
 
 Result<NamespaceOperations::Entry> NamespaceOperations::get_entry(InodeId parent_id,
@@ -437,6 +443,9 @@ Task<Result<void>> NamespaceOperations::remove(proto::RemoveOperation operation)
   CAPFS_CO_ASSIGN_OR_RETURN(const Entry entry, get_entry(operation.parent_id(), operation.name()));
   const auto suspension = operation.is_directory() ? batcher_.suspend_batches() : nullptr;
   if (suspension) co_await batcher_.end_batches();
+  if (!operation.is_directory()) {
+    add_ancestors(inodes_, entry.parent->id, *operation.mutable_parent_ancestor_ids());
+  }
   proto::SessionRequest request;
   *request.mutable_remove() = std::move(operation);
   auto change =
@@ -457,12 +466,8 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
                                                                operation.destination_name()));
   const bool is_exchange = operation.mode() == proto::RenameOperation::EXCHANGE;
   const bool may_replace = operation.mode() == proto::RenameOperation::REPLACE;
-  if (source.parent != destination.parent) {
-    const auto add_ancestors = [this](InodeId directory_id, auto* field) {
-      for (const InodeId inode_id : inodes_.list_ancestors(directory_id)) field->Add(inode_id);
-    };
-    add_ancestors(destination.parent->id, operation.mutable_destination_ancestor_ids());
-    if (is_exchange) add_ancestors(source.parent->id, operation.mutable_source_ancestor_ids());
+  if (may_replace) {
+    add_ancestors(inodes_, destination.parent->id, *operation.mutable_destination_ancestor_ids());
   }
   proto::SessionRequest request;
   *request.mutable_rename() = std::move(operation);

@@ -4,12 +4,21 @@
 #include <unistd.h>
 
 #include "base/text.h"
+#include "protocol/caller_access.h"
 #include "protocol/trash.h"
 
 namespace capfs {
 namespace {
 
 constexpr uint64_t kMaxConcurrentChangeCount = 128;
+
+// Makes the shard repeat check_write_access().
+void set_caller(const proto::Remover& user, proto::TrashOperation& operation) {
+  proto::Caller& caller = *operation.mutable_caller();
+  caller.set_uid(user.uid());
+  *caller.mutable_gids() = user.gids();
+  if (user.is_privileged()) add_all_users(*caller.mutable_writable_owners());
+}
 
 }  // namespace
 
@@ -131,6 +140,8 @@ Task<Result<void>> TrashManager::restore_entry(InodeId parent_id, proto::Directo
   operation.set_parent_id(parent_id);
   operation.set_name(entry.name());
   operation.set_restored_name(std::move(name));
+  // The content of a directory returns with it, as in a rename.
+  if (parent_id == directory_id_) set_caller(user_, operation);
   CAPFS_CO_RETURN_IF_ERROR(co_await client_.change_trash(std::move(operation)));
   ++restored_count_;
   co_return {};
@@ -205,6 +216,7 @@ Task<Result<void>> TrashManager::expire_entry(std::string trash_name) {
   operation.set_parent_id(directory_id_);
   operation.set_name(std::move(trash_name));
   *operation.mutable_remover() = user_;
+  set_caller(user_, operation);
   const Result<void> result = co_await client_.change_trash(std::move(operation));
   co_return has_error(result, ErrorCode::kNotFound) ? Result<void>() : result;
 }

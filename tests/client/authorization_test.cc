@@ -198,6 +198,32 @@ TEST_F(SubtreeTest, OpenFileThatIsMovedOutIsRefusedAfterLinksOutside) {
   check_shards();
 }
 
+TEST_F(SubtreeTest, OpenFileThatLeavesWithItsDirectoryIsRefusedAlsoAfterItsRemoval) {
+  SimulatedClient& writer = get_writer();
+  save_file(writer, "/1/team/jobs/file", "public");
+  const FileHandle handle = open_file(get_member(), "/jobs/file", false);
+  ASSERT_OK(writer.run(rename_path(writer, "/1/team/jobs", "/2/jobs")));
+  wait_for_cache_expiry();
+  save_file(writer, "/2/jobs/file", "secret");
+  EXPECT_FALSE(run(get_member().read_range(handle, 0, 99)));
+  ASSERT_OK(writer.run(writer.remove_path("/2/jobs/file")));
+  ASSERT_OK(writer.run(writer.remove_path("/2/jobs", /*is_directory=*/true)));
+  EXPECT_ERROR(run(get_member().read_range(handle, 0, 99)), kStale);
+}
+
+TEST_F(SubtreeTest, OpenFileIsRefusedOnceItsLastLinkInsideIsRemoved) {
+  SimulatedClient& writer = get_writer();
+  const FileHandle handle = open_file(get_member(), "/inside", false);
+  for (const char* path : {"/1/team/second", "/2/outside"}) {
+    ASSERT_OK(writer.run(link_path(writer, "/1/team/inside", path)));
+  }
+  ASSERT_OK(writer.run(writer.remove_path("/1/team/inside")));
+  EXPECT_TRUE(has_content(run(get_member().read_range(handle, 0, 99)), "/1/team/inside"));
+  ASSERT_OK(writer.run(writer.remove_path("/1/team/second")));
+  EXPECT_ERROR(run(get_member().read_range(handle, 0, 99)), kStale);
+  check_shards();
+}
+
 TEST_F(SubtreeTest, OpenFileSurvivesTheEndOfTheSession) {
   const FileHandle handle = open_file(get_member(), "/inside", false);
   get_client().abandon_sessions("test");

@@ -93,6 +93,74 @@ TEST_P(CallerPermissionTest, WaitingRemovalIsSquashedAgainstTheNewOwner) {
       start_restricted_client({.squashes_root = true}).remove_path("/file"));
 }
 
+TEST_P(CallerPermissionTest, EachChangeOfEntriesNeedsWritePermission) {
+  add_directory("/directory", GetParam());
+  add_directory("/directory/child", 2);
+  add_file("/directory/file", 2);
+  const InodeId parent_id = get_inode_id("/directory");
+  proto::Caller caller;
+  caller.set_uid(kUserId);
+  caller.add_gids(kUserId);
+  SimulatedClient& user = get_reader();
+  const auto run_changes = [&] {
+    const auto make_operation = [&](auto operation, const char* name) {
+      operation.set_parent_id(parent_id);
+      operation.set_name(name);
+      *operation.mutable_caller() = caller;
+      return operation;
+    };
+    auto create = make_operation(proto::CreateOperation(), "new");
+    create.set_mode(S_IFREG | 0644);
+    auto link = make_operation(proto::LinkOperation(), "link");
+    link.set_inode_id(get_inode_id("/directory/file"));
+    proto::RenameOperation rename;
+    rename.set_source_parent_id(parent_id);
+    rename.set_source_name("child");
+    rename.set_destination_parent_id(parent_id);
+    rename.set_destination_name("renamed");
+    *rename.mutable_caller() = caller;
+    const auto is_denied = [&user](auto change) {
+      const auto result = user.run(std::move(change));
+      EXPECT_TRUE(result || has_error(result, ErrorCode::kPermissionDenied));
+      return !result;
+    };
+    Client& client = user.get_client();
+    return std::vector{is_denied(client.create(create)), is_denied(client.link(link)),
+                       is_denied(client.rename(rename)),
+                       is_denied(client.remove(make_operation(proto::RemoveOperation(), "file")))};
+  };
+  set_permissions("/directory", 0775, 0);
+  EXPECT_EQ(run_changes(), std::vector(4, true));
+  caller.add_gids(0);
+  EXPECT_EQ(run_changes(), std::vector(4, false));
+  check_shards();
+}
+
+TEST_P(CallerPermissionTest, WaitingRemovalTakesNoEffectAfterItsDirectoryIsProtected) {
+  add_owned_file("/file", kUserId);
+  SimulatedClient& holder = cluster->get_client(2);
+  ASSERT_OK(read_file(holder, "/file"));
+  proto::RemoveOperation operation;
+  operation.set_parent_id(kRootInodeId);
+  operation.set_name("file");
+  operation.mutable_caller()->set_uid(kUserId);
+  operation.mutable_caller()->add_gids(kUserId);
+  proto::SetAttributesOperation protection = make_change("");
+  protection.set_mode(0755);
+  holder.get_process().pause();
+  const auto removal = get_reader().start(get_reader().get_client().remove(operation));
+  get_world().advance_time(200ms);
+  const auto chmod = get_writer().start(get_writer().get_client().set_attributes(protection));
+  get_world().advance_time(200ms);
+  holder.get_process().resume();
+  ASSERT_TRUE(get_world().run_until_complete(chmod));
+  EXPECT_OK(chmod.get_result());
+  const bool has_survived = get_writer().run(get_writer().stat_path("/file")).has_value();
+  ASSERT_TRUE(get_world().run_until_complete(removal));
+  EXPECT_EQ(has_error(removal.get_result(), ErrorCode::kPermissionDenied), has_survived);
+  check_shards();
+}
+
 TEST_P(CallerPermissionTest, OnlyTheOwnerOrAPrivilegedCallerChangesAttributes) {
   add_owned_file("/file", kUserId + 1);
   proto::SetAttributesOperation operation = make_change("/file");

@@ -88,6 +88,8 @@ InodePointer CreateBatcher::add_create(const Batch& batch, proto::CreateOperatio
   ++parent->directory.batched_create_count;
   parent->writes.modification_time = time;
 
+  // It must not be refused, and another client's change of the mode revokes kCreate first.
+  operation.clear_caller();
   operation.set_batched_inode_id(inode_id);
   *operation.mutable_batched_time() = time;
   proto::SessionRequest request;

@@ -10,6 +10,7 @@
 
 #include "fuse/caller/process_inspection.h"
 #include "fuse/entries/directory_follower.h"
+#include "protocol/caller_access.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/set_id_bits.h"
 #include "protocol/subscription.pb.h"
@@ -18,63 +19,152 @@
 namespace capfs::fuse {
 namespace {
 
-// Returns the rest of the line of /proc/TID/status that starts with `label`.
-std::istringstream read_status_field(uint32_t thread_id, std::string_view label) {
-  if (!can_inspect_thread(thread_id, geteuid())) return {};
-  std::istringstream status(read_thread_file(thread_id, "status"));
-  for (std::string line; std::getline(status, line);) {
+// Returns /proc/TID/status, or nothing for a hidden caller.
+std::string read_status(uint32_t thread_id) {
+  return can_inspect_thread(thread_id, geteuid()) ? read_thread_file(thread_id, "status") : "";
+}
+
+// Returns the rest of the line of `status` that starts with `label`.
+std::istringstream find_status_field(const std::string& status, std::string_view label) {
+  std::istringstream lines(status);
+  for (std::string line; std::getline(lines, line);) {
     if (line.starts_with(label)) return std::istringstream(line.substr(label.size()));
   }
   return {};
 }
 
-// A capability applies only to the owners that the thread's user namespace maps.
-proto::Caller read_overridden_owners(uint32_t thread_id, uint64_t capability_mask) {
-  proto::Caller caller;
-  uint64_t capabilities = 0;
-  read_status_field(thread_id, "CapEff:") >> std::hex >> capabilities;
-  if ((capabilities & capability_mask) == 0) return caller;
+UserRanges read_mapped_users(uint32_t thread_id) {
+  UserRanges ranges;
   const std::string map = read_thread_file(thread_id, "uid_map");
   // The second column has the reader's IDs, unless the thread is in the reader's namespace.
   const bool is_own_namespace = map == read_thread_file(get_own_procfs_thread_id(), "uid_map");
   std::istringstream fields(map);
   for (uint32_t inner_uid = 0, outer_uid = 0, count = 0;
        fields >> inner_uid >> outer_uid >> count;) {
-    proto::Caller::UserRange& range = *caller.add_overridden_owners();
+    proto::Caller::UserRange& range = *ranges.Add();
     range.set_first_uid(is_own_namespace ? inner_uid : outer_uid);
     range.set_count(count);
   }
-  return caller;
+  return ranges;
 }
 
-std::vector<uint32_t> read_supplementary_groups(uint32_t thread_id) {
-  std::istringstream groups = read_status_field(thread_id, "Groups:");
-  return {std::istream_iterator<uint32_t>(groups), {}};
+struct Credentials {
+  // A capability applies only to the owners that the thread's user namespace maps.
+  UserRanges get_overridden_owners(uint64_t capability_mask) const {
+    return (capabilities & capability_mask) != 0 ? mapped_users : UserRanges();
+  }
+  // The capability counts only in the initial user namespace.
+  bool has_global_capability(int capability) const {
+    const UserRanges owners = get_overridden_owners(CAP_TO_MASK(capability));
+    return owners.size() == 1 && owners[0].count() == UINT32_MAX;
+  }
+
+  bool is_hidden = false;
+  std::vector<uint32_t> supplementary_gids;
+  uint64_t capabilities = 0;
+  UserRanges mapped_users;
+};
+
+// Of hidden callers, user 0 has every capability, and the others have none.
+Credentials inspect_credentials(uint32_t thread_id, uint32_t uid) {
+  const std::string status = read_status(thread_id);
+  Credentials credentials{.is_hidden = status.empty()};
+  if (credentials.is_hidden && uid == 0) {
+    credentials.capabilities = UINT64_MAX;
+    add_all_users(credentials.mapped_users);
+    return credentials;
+  }
+  std::istringstream groups = find_status_field(status, "Groups:");
+  credentials.supplementary_gids = {std::istream_iterator<uint32_t>(groups), {}};
+  find_status_field(status, "CapEff:") >> std::hex >> credentials.capabilities;
+  if (credentials.capabilities != 0) credentials.mapped_users = read_mapped_users(thread_id);
+  return credentials;
 }
 
-// The capability counts only in the initial user namespace. Of hidden callers, user 0 has it.
-bool has_global_capability(uint32_t thread_id, uint32_t uid, int capability) {
-  if (!can_inspect_thread(thread_id, geteuid())) return uid == 0;
-  const proto::Caller caller = read_overridden_owners(thread_id, CAP_TO_MASK(capability));
-  return caller.overridden_owners_size() == 1 && caller.overridden_owners(0).count() == UINT32_MAX;
+Task<Credentials> read_credentials(EventLoop* loop, const fuse_in_header* header) {
+  co_return co_await run_offloaded(*loop, WorkKind::kCompute,
+                                   std::bind_front(inspect_credentials, header->pid, header->uid));
+}
+
+bool may_write_directory(const proto::Caller& caller, const Permissions& permissions) {
+  proto::Attributes directory;
+  directory.set_mode(permissions.mode);
+  directory.set_uid(permissions.uid);
+  directory.set_gid(permissions.gid);
+  return check_caller_access(caller, directory, W_OK | X_OK).has_value();
+}
+
+// Gives a hidden `caller` the rights that it must have had, or may have, for `directory`.
+void assume_rights(const Permissions& directory, proto::Caller& caller) {
+  if ((directory.mode & (S_IWGRP | S_IXGRP)) == (S_IWGRP | S_IXGRP)) caller.add_gids(directory.gid);
+  if (may_write_directory(caller, directory)) return;
+  proto::Caller::UserRange& owner = *caller.add_writable_owners();
+  owner.set_first_uid(directory.uid);
+  owner.set_count(1);
 }
 
 }  // namespace
 
+proto::Caller CallerRights::make_caller() const {
+  proto::Caller caller;
+  caller.set_uid(header_.uid);
+  caller.add_gids(header_.gid);
+  return caller;
+}
+
+Task<proto::Caller> CallerRights::read_caller(std::vector<Permissions> directories) const {
+  Credentials credentials = co_await read_credentials(&loop_, &header_);
+  proto::Caller caller = make_caller();
+  *caller.mutable_overridden_owners() = credentials.get_overridden_owners(CAP_TO_MASK(CAP_FOWNER));
+  *caller.mutable_writable_owners() =
+      credentials.get_overridden_owners(CAP_TO_MASK(CAP_DAC_OVERRIDE));
+  // The groups of the directories survive the truncation.
+  std::vector<uint32_t>& gids = credentials.supplementary_gids;
+  std::ranges::partition(gids, [&directories](uint32_t gid) {
+    return std::ranges::count(directories, gid, &Permissions::gid) > 0;
+  });
+  gids.resize(std::min<size_t>(gids.size(), kMaxRemoverGroupCount));
+  caller.mutable_gids()->Add(gids.begin(), gids.end());
+  if (credentials.is_hidden) {
+    for (const Permissions& directory : directories) assume_rights(directory, caller);
+  }
+  co_return caller;
+}
+
 template <typename Operation, typename Value>
-Task<Result<Value>> CallerRights::execute_change(Task<Result<Value>> (Client::*execute)(Operation),
-                                                 Operation operation,
-                                                 uint64_t capability_mask) const {
-  if (header_.uid == 0) co_return co_await (client_.*execute)(std::move(operation));
-  operation.mutable_caller()->set_uid(header_.uid);
-  Result<Value> result = co_await (client_.*execute)(operation);
-  if (!has_error(result, ErrorCode::kNotPermitted)) co_return result;
-  const proto::Caller privileges =
-      co_await run_offloaded(loop_, WorkKind::kCompute,
-                             std::bind_front(read_overridden_owners, header_.pid, capability_mask));
-  if (privileges.overridden_owners().empty()) co_return result;
-  operation.mutable_caller()->MergeFrom(privileges);
+Task<Result<Value>> CallerRights::execute_entry_change(
+    Task<Result<Value>> (Client::*execute)(Operation), Operation operation,
+    std::vector<Permissions> directories) const {
+  const proto::Caller plain_caller = make_caller();
+  std::optional<Result<Value>> result;
+  if (std::ranges::all_of(directories, [&plain_caller](const Permissions& directory) {
+        return may_write_directory(plain_caller, directory);
+      })) {
+    *operation.mutable_caller() = plain_caller;
+    result = co_await (client_.*execute)(operation);
+    if (!has_error(*result, ErrorCode::kNotPermitted) &&
+        !has_error(*result, ErrorCode::kPermissionDenied)) {
+      co_return *std::move(result);
+    }
+  }
+  *operation.mutable_caller() = co_await read_caller(std::move(directories));
+  if (result && operation.caller().SerializeAsString() == plain_caller.SerializeAsString()) {
+    co_return *std::move(result);
+  }
   co_return co_await (client_.*execute)(std::move(operation));
+}
+
+Task<Result<AttributesResult>> CallerRights::execute_attribute_change(
+    proto::SetAttributesOperation operation, uint64_t capability_mask) const {
+  if (header_.uid == 0) co_return co_await client_.set_attributes(std::move(operation));
+  operation.mutable_caller()->set_uid(header_.uid);
+  Result<AttributesResult> result = co_await client_.set_attributes(operation);
+  if (!has_error(result, ErrorCode::kNotPermitted)) co_return result;
+  const Credentials credentials = co_await read_credentials(&loop_, &header_);
+  *operation.mutable_caller()->mutable_overridden_owners() =
+      credentials.get_overridden_owners(capability_mask);
+  if (operation.caller().overridden_owners().empty()) co_return result;
+  co_return co_await client_.set_attributes(std::move(operation));
 }
 
 Task<Result<AttributesResult>> CallerRights::set_attributes(
@@ -87,7 +177,7 @@ Task<Result<AttributesResult>> CallerRights::set_attributes(
   uint64_t capability_mask = changes_owner ? CAP_TO_MASK(CAP_CHOWN) : CAP_TO_MASK(CAP_FOWNER);
   if (operation.accepts_writer()) capability_mask |= CAP_TO_MASK(CAP_DAC_OVERRIDE);
   if (operation.has_uid()) return change_owner(std::move(operation), capability_mask);
-  return execute_change(&Client::set_attributes, std::move(operation), capability_mask);
+  return execute_attribute_change(std::move(operation), capability_mask);
 }
 
 Task<Result<AttributesResult>> CallerRights::change_owner(proto::SetAttributesOperation operation,
@@ -98,7 +188,7 @@ Task<Result<AttributesResult>> CallerRights::change_owner(proto::SetAttributesOp
       co_await client_.get_attributes(inode_id, /*needs_directory_times=*/false));
   const bool has_new_owner = previous.attributes.uid() != operation.uid();
   Result<AttributesResult> result =
-      co_await execute_change(&Client::set_attributes, std::move(operation), capability_mask);
+      co_await execute_attribute_change(std::move(operation), capability_mask);
   if (!result || !has_new_owner) co_return result;
   co_await client_.announce_move(inode_id, std::string(kOwnerAnnouncementName));
   // A result is valid only until the next wait. The change has taken effect, so no error fails it.
@@ -111,9 +201,8 @@ Task<std::optional<proto::SetAttributesOperation>> CallerRights::plan_privilege_
   const uint32_t mode = file.mode();
   bool clears_bits = (mode & (S_ISUID | S_ISGID)) != 0 && !keeps_set_id_bits.value_or(false);
   if (clears_bits && !keeps_set_id_bits) {
-    clears_bits = !co_await run_offloaded(
-        loop_, WorkKind::kCompute,
-        std::bind_front(has_global_capability, header_.pid, header_.uid, CAP_FSETID));
+    const Credentials credentials = co_await read_credentials(&loop_, &header_);
+    clears_bits = !credentials.has_global_capability(CAP_FSETID);
   }
   proto::SetAttributesOperation operation;
   operation.set_inode_id(file.inode_id());
@@ -141,15 +230,47 @@ Task<Result<void>> CallerRights::clear_privileges(InodeId inode_id,
 
 Task<Result<AttributesResult>> CallerRights::set_attributes_as_owner(
     proto::SetAttributesOperation operation) const {
-  return execute_change(&Client::set_attributes, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
+  *operation.mutable_caller() = co_await read_caller(std::vector<Permissions>());
+  co_return co_await client_.set_attributes(std::move(operation));
 }
 
-Task<Result<void>> CallerRights::remove_entry(proto::RemoveOperation operation) const {
-  return execute_change(&Client::remove, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
+Task<Result<EntryResult>> CallerRights::create_entry(proto::CreateOperation operation,
+                                                     Permissions parent) const {
+  return execute_entry_change(&Client::create, std::move(operation), {parent});
 }
 
-Task<Result<void>> CallerRights::rename_entry(proto::RenameOperation operation) const {
-  return execute_change(&Client::rename, std::move(operation), CAP_TO_MASK(CAP_FOWNER));
+Task<Result<EntryResult>> CallerRights::link_entry(proto::LinkOperation operation,
+                                                   Permissions parent) const {
+  return execute_entry_change(&Client::link, std::move(operation), {parent});
+}
+
+Task<Result<void>> CallerRights::remove_entry(proto::RemoveOperation operation,
+                                              Permissions parent) const {
+  return execute_entry_change(&Client::remove, std::move(operation), {parent});
+}
+
+Task<Result<void>> CallerRights::rename_entry(proto::RenameOperation operation,
+                                              std::vector<Permissions> directories) const {
+  return execute_entry_change(&Client::rename, std::move(operation), std::move(directories));
+}
+
+Task<Result<void>> CallerRights::check_access(proto::Attributes inode, uint32_t access_mode) const {
+  const Credentials credentials = co_await read_credentials(&loop_, &header_);
+  if (credentials.is_hidden) co_return {};
+  proto::Caller caller = make_caller();
+  caller.mutable_gids()->Add(credentials.supplementary_gids.begin(),
+                             credentials.supplementary_gids.end());
+  uint64_t capability_mask = CAP_TO_MASK(CAP_DAC_OVERRIDE);
+  if ((access_mode & W_OK) == 0) capability_mask |= CAP_TO_MASK(CAP_DAC_READ_SEARCH);
+  *caller.mutable_writable_owners() = credentials.get_overridden_owners(capability_mask);
+  co_return check_caller_access(caller, inode, access_mode);
+}
+
+Task<Result<void>> CallerRights::check_access(InodeId directory_id, uint32_t access_mode) const {
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      AttributesResult directory,
+      co_await client_.get_attributes(directory_id, /*needs_directory_times=*/false));
+  co_return co_await check_access(std::move(directory.attributes), access_mode);
 }
 
 Task<bool> CallerRights::is_group_member(uint32_t gid) const {
@@ -159,8 +280,8 @@ Task<bool> CallerRights::is_group_member(uint32_t gid) const {
 }
 
 Task<proto::Subscriber> CallerRights::read_subscriber() const {
-  const std::vector<uint32_t> gids = co_await run_offloaded(
-      loop_, WorkKind::kCompute, std::bind_front(read_supplementary_groups, header_.pid));
+  const Credentials credentials = co_await read_credentials(&loop_, &header_);
+  const std::vector<uint32_t>& gids = credentials.supplementary_gids;
   proto::Subscriber subscriber;
   subscriber.set_uid(header_.uid);
   subscriber.add_gids(header_.gid);
@@ -174,9 +295,8 @@ Task<proto::Remover> CallerRights::read_remover() const {
   remover.set_uid(caller.uid());
   *remover.mutable_gids() = caller.gids();
   remover.mutable_gids()->Truncate(std::min(caller.gids_size(), kMaxRemoverGroupCount));
-  remover.set_is_privileged(co_await run_offloaded(
-      loop_, WorkKind::kCompute,
-      std::bind_front(has_global_capability, header_.pid, header_.uid, CAP_DAC_OVERRIDE)));
+  const Credentials credentials = co_await read_credentials(&loop_, &header_);
+  remover.set_is_privileged(credentials.has_global_capability(CAP_DAC_OVERRIDE));
   co_return remover;
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
-// The kernel checks ownership against the owner that it has cached, and before the change waits at
-// its shard. These functions name the caller, so that the shard repeats the check.
+// The kernel checks permissions against the attributes that it has cached, and before the change
+// waits at its shard. These functions name the caller, so that the shard repeats the check.
 
 #include "client/client.h"
 #include "fuse/channel/request.h"
+#include "fuse/nodes/node_state.h"
 
 namespace capfs::fuse {
 
@@ -16,11 +17,21 @@ class CallerRights {
 
   // With accepts_writer in `operation`, CAP_DAC_OVERRIDE suffices too.
   Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation) const;
-  // For a change that always requires the owner or CAP_FOWNER.
+  // For a change that always requires the owner or CAP_FOWNER, also of user 0.
   Task<Result<AttributesResult>> set_attributes_as_owner(
       proto::SetAttributesOperation operation) const;
-  Task<Result<void>> remove_entry(proto::RemoveOperation operation) const;
-  Task<Result<void>> rename_entry(proto::RenameOperation operation) const;
+
+  // `parent` and `directories` are what the kernel was told about the directories that the change
+  // writes. A hidden caller is assumed to have the rights that they require.
+  Task<Result<EntryResult>> create_entry(proto::CreateOperation operation,
+                                         Permissions parent) const;
+  Task<Result<EntryResult>> link_entry(proto::LinkOperation operation, Permissions parent) const;
+  Task<Result<void>> remove_entry(proto::RemoveOperation operation, Permissions parent) const;
+  Task<Result<void>> rename_entry(proto::RenameOperation operation,
+                                  std::vector<Permissions> directories) const;
+  // As access(), for a command that the kernel does not check. Succeeds for a hidden caller.
+  Task<Result<void>> check_access(proto::Attributes inode, uint32_t access_mode) const;
+  Task<Result<void>> check_access(InodeId directory_id, uint32_t access_mode) const;
 
   // The kernel leaves the removal of set-ID bits and file capabilities to the daemon. For a change
   // of the content, these do what Linux does. `keeps_set_id_bits` means that the caller has
@@ -43,9 +54,16 @@ class CallerRights {
                                               uint64_t capability_mask) const;
   // Reads the caller's capabilities only after a refusal, and repeats the change if it has one of
   // `capability_mask`.
+  Task<Result<AttributesResult>> execute_attribute_change(proto::SetAttributesOperation operation,
+                                                          uint64_t capability_mask) const;
+  // Reads the caller's groups and capabilities only if `directories` or a refusal require them.
   template <typename Operation, typename Value>
-  Task<Result<Value>> execute_change(Task<Result<Value>> (Client::*execute)(Operation),
-                                     Operation operation, uint64_t capability_mask) const;
+  Task<Result<Value>> execute_entry_change(Task<Result<Value>> (Client::*execute)(Operation),
+                                           Operation operation,
+                                           std::vector<Permissions> directories) const;
+  // With the user and the primary group only.
+  proto::Caller make_caller() const;
+  Task<proto::Caller> read_caller(std::vector<Permissions> directories) const;
 
   EventLoop& loop_;
   Client& client_;

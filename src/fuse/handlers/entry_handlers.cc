@@ -251,12 +251,14 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
 
 HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, dev_t device, std::string symlink_target) {
+  const Permissions permissions = parent->permissions;
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   proto::CreateOperation operation = make_create_operation(*request, *parent, name, mode);
   operation.set_device(device);
   operation.set_symlink_target(std::move(symlink_target));
+  const CallerRights caller(context_.loop, context_.client, *request);
   CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult result,
-                            co_await context_.client.create(std::move(operation)));
+                            co_await caller.create_entry(std::move(operation), permissions));
   context_.client.finish_creation(result.attributes->inode_id());
   Semaphore::Permit size_permit;
   const NodePointer known_node = context_.nodes.find_file_node(result.attributes->inode_id());
@@ -269,6 +271,7 @@ HandlerTask EntryHandlers::create_inode(Request* request, NodePointer parent, st
 
 HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std::string name,
                                       NodeId source_id) {
+  const Permissions permissions = parent->permissions;
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   if (placeholders_.contains(source_id)) co_await answer_unknown_node(request, source_id);
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer source, get_node(context_.nodes, source_id));
@@ -278,7 +281,8 @@ HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std:
   operation.set_inode_id(source->inode_id);
   const uint32_t thread_id = request->get_header().pid;
   const bool is_repeated = source->relinking_thread_ids.erase(thread_id) > 0;
-  Result<EntryResult> link = co_await context_.client.link(std::move(operation));
+  const CallerRights caller(context_.loop, context_.client, *request);
+  Result<EntryResult> link = co_await caller.link_entry(std::move(operation), permissions);
   // The client may have had no hint for the caller's name. The kernel's new lookup records it.
   if (has_error(link, ErrorCode::kStaleInode) && !is_repeated &&
       context_.client.has_dropped_link_hints(source->inode_id)) {
@@ -322,6 +326,7 @@ HandlerTask EntryHandlers::run_unlink(NodePointer parent, std::string name, Hand
 
 HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, std::string name,
                                         bool is_directory) {
+  const Permissions permissions = parent->permissions;
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   proto::RemoveOperation operation;
   operation.set_parent_id(parent->inode_id);
@@ -330,14 +335,15 @@ HandlerTask EntryHandlers::remove_entry(Request* request, NodePointer parent, st
   co_await trash_.apply_announcement(request, &operation);
   const CallerRights caller(context_.loop, context_.client, *request);
   if (!is_directory) {
-    co_return co_await run_unlink(parent, name, caller.remove_entry(std::move(operation)));
+    co_return co_await run_unlink(parent, name,
+                                  caller.remove_entry(std::move(operation), permissions));
   }
   const DentryLocation location = make_location(*parent, name);
   const std::optional<InodeId> expected_id = removals_.admit_removal(*request, {location});
   if (!expected_id) co_return co_await removals_.request_retry(request, {location});
   operation.set_expected_inode_id(*expected_id);
   const bool is_announced = operation.has_remover();
-  const Result<void> result = co_await caller.remove_entry(std::move(operation));
+  const Result<void> result = co_await caller.remove_entry(std::move(operation), permissions);
   if (has_error(result, ErrorCode::kBusy))
     co_return co_await removals_.request_retry(request, {location});
   CAPFS_CO_RETURN_IF_ERROR(result);
@@ -354,6 +360,7 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
                                         unsigned flags) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto mode, convert_rename_flags(flags));
   CAPFS_CO_ASSIGN_OR_RETURN(const NodePointer new_parent, get_node(context_.nodes, new_parent_id));
+  std::vector<Permissions> permissions{parent->permissions, new_parent->permissions};
   const auto source_change = co_await begin_entry_change(context_.entries, request, *parent, name);
   const auto destination_change =
       co_await begin_entry_change(context_.entries, request, *new_parent, new_name);
@@ -378,6 +385,9 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   if (mode == proto::RenameOperation::EXCHANGE) {
     CAPFS_CO_ASSIGN_OR_RETURN(exchanged, co_await find_renamed_directory(destination));
   }
+  for (const NodePointer& node : {moved, exchanged}) {
+    if (node && parent->inode_id != new_parent->inode_id) permissions.push_back(node->permissions);
+  }
 
   std::vector<InodeId> renamed_ids;
   for (const EntryName* entry : {&source.entry, &destination.entry}) {
@@ -400,7 +410,7 @@ HandlerTask EntryHandlers::rename_entry(Request* request, NodePointer parent, st
   operation.set_mode(mode);
   operation.set_expected_destination_id(*expected_id);
   const CallerRights caller(context_.loop, context_.client, *request);
-  HandlerTask change = caller.rename_entry(std::move(operation));
+  HandlerTask change = caller.rename_entry(std::move(operation), std::move(permissions));
   if (is_replacing) change = run_unlink(new_parent, new_name, std::move(change));
   const Result<void> result = co_await change;
   if (has_error(result, ErrorCode::kBusy)) {

@@ -15,17 +15,16 @@ namespace {
 
 bool has_write_access(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
-// `is_group_member` may be false for a member, so this may refuse what the kernel would permit.
-bool is_open_permitted(const fuse_in_header& caller, bool is_group_member,
-                       const proto::Attributes& file, int flags) {
+// `caller` may lack some of its groups, so this may refuse what the kernel would permit.
+bool is_open_permitted(const proto::Remover& caller, const proto::Attributes& file, int flags) {
   if (!S_ISREG(file.mode())) return false;
-  if (caller.uid == 0) return true;
+  if (caller.is_privileged()) return true;
   uint32_t required_bits = (flags & O_ACCMODE) == O_WRONLY ? 0 : S_IROTH;
   if (has_write_access(flags) || (flags & O_TRUNC) != 0) required_bits |= S_IWOTH;
   uint32_t granted_bits = file.mode() >> 3;
-  if (caller.uid == file.uid()) {
+  if (caller.uid() == file.uid()) {
     granted_bits = file.mode() >> 6;
-  } else if (!is_group_member) {
+  } else if (std::ranges::count(caller.gids(), file.gid()) == 0) {
     granted_bits &= file.mode();
   }
   return (file.mode() & (S_ISUID | S_ISGID)) == 0 &&
@@ -156,9 +155,10 @@ bool HandleHandlers::is_writable(FileHandle handle) const {
 
 HandlerTask HandleHandlers::create_file(Request* request, NodePointer parent, std::string name,
                                         mode_t mode, int flags) {
+  const Permissions permissions = parent->permissions;
   const auto change = co_await begin_entry_change(context_.entries, request, *parent, name);
   const Result<OpenResult> result = co_await create_and_open(
-      request, make_create_operation(*request, *parent, std::move(name), mode), flags);
+      request, make_create_operation(*request, *parent, std::move(name), mode), permissions, flags);
   if (has_error(result, ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0) {
     // The kernel repeats the lookup, and checks the permissions of the file that it finds.
     context_.nodes.request_retry(*request);
@@ -201,9 +201,10 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
 
 Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
                                                          proto::CreateOperation operation,
-                                                         int flags) {
+                                                         Permissions parent, int flags) {
+  const CallerRights caller(context_.loop, context_.client, *request);
   while (true) {
-    const Result<EntryResult> created = co_await context_.client.create(operation);
+    const Result<EntryResult> created = co_await caller.create_entry(operation, parent);
     if (created) {
       if (!has_write_access(flags))
         context_.client.finish_creation(created->attributes->inode_id());
@@ -219,9 +220,8 @@ Task<Result<OpenResult>> HandleHandlers::create_and_open(Request* request,
         const EntryResult existing,
         co_await context_.client.look_up(operation.parent_id(), operation.name()));
     if (!existing.attributes) continue;
-    const CallerRights caller(context_.loop, context_.client, *request);
-    const bool is_member = co_await caller.is_group_member(existing.attributes->gid());
-    if (!is_open_permitted(request->get_header(), is_member, *existing.attributes, flags)) {
+    const proto::Remover user = co_await caller.read_remover();
+    if (!is_open_permitted(user, *existing.attributes, flags)) {
       co_return tl::unexpected(created.error());
     }
     Result<OpenResult> result =

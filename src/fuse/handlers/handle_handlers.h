@@ -43,7 +43,7 @@ class HandleHandlers {
   };
 
   Task<Result<OpenResult>> create_and_open(Request* request, proto::CreateOperation operation,
-                                           int flags);
+                                           Permissions parent, int flags);
   Task<Result<OpenResult>> open_existing(Request* request, InodeId inode_id, int flags);
   HandlerTask reply_creation(Request* request, const OpenResult* result, int flags);
   // Prepares the kernel's inode for a new descriptor. Closes the handle if it fails.

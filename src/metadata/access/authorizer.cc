@@ -2,9 +2,12 @@
 
 #include <sys/stat.h>
 
+#include <ranges>
+
 #include "metadata/access/root_squash.h"
 #include "protocol/request_access.h"
 #include "protocol/session_limits.h"
+#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -17,6 +20,12 @@ constexpr size_t kRequestOverheadBytes = 256;
 constexpr size_t kMaxRefusalMessageSize = 512;
 constexpr Duration kPredecessorTimeout = 250ms;
 constexpr Duration kPredecessorPollInterval = 1ms;
+
+// This code makes the kernel look the path up again.
+tl::unexpected<Error> make_file_refusal(const AccessScope& scope, const proto::Attributes& file) {
+  return make_error(ErrorCode::kStaleInode, "inode_id={} has no known link in the {}",
+                    file.inode_id(), scope.format());
+}
 
 }  // namespace
 
@@ -133,50 +142,26 @@ Task<Result<void>> Authorizer::authorize_request(const AccessScope* scope, Sessi
     for (const InodeId inode_id : access->inode_ids) {
       CAPFS_CO_RETURN_IF_ERROR(co_await check_inode(scope, session_id, inode_id, request));
     }
+    if (request->has_trash() && request->trash().action() == proto::TrashOperation::RESTORE) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await check_restore(scope, request));
+    }
   }
   if (access->is_write && scope->squashes_root) apply_root_squash(*request);
   co_return {};
 }
 
-Task<Result<void>> Authorizer::check_moved_file(const AccessScope* scope,
-                                                const proto::Attributes* inode) {
-  Result<void> access =
-      co_await subtrees_.check_directory(scope->subtree, inode->moved_parent_id());
-  std::vector<InodeId> directory_ids(inode->linked_parent_ids().begin(),
-                                     inode->linked_parent_ids().end());
-  // A removed directory was inside if one of its former ancestors is.
-  if (has_error(access, ErrorCode::kStaleInode)) {
-    std::ranges::copy(inode->moved_ancestor_ids(), std::back_inserter(directory_ids));
+Task<Result<void>> Authorizer::check_links(const AccessScope* scope, const proto::Attributes* file,
+                                           const proto::SessionRequest* request) {
+  Result<void> refusal = make_file_refusal(*scope, *file);
+  for (const proto::LinkRecord::Link& link : file->link_record().links()) {
+    const Result<void> access =
+        co_await subtrees_.check_directory(scope->subtree, link.parent_id());
+    if (access) co_return {};
+    if (has_error(access, ErrorCode::kOverloaded)) refusal = access;
   }
-  for (const InodeId directory_id : directory_ids) {
-    if (access || has_error(access, ErrorCode::kOverloaded)) break;
-    access = co_await subtrees_.check_directory(scope->subtree, directory_id);
-  }
-  co_return access;
-}
-
-// Only a directory records its parent. Any other inode needs a pin, which an authorized request
-// has created, or a link in the subtree. A pin does not allow a new link, which would outlast it,
-// and allows nothing while all links since the inode's last move are known to be outside.
-Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId session_id,
-                                           InodeId inode_id, proto::SessionRequest* request) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const auto inode, co_await records_.read_inode(inode_id));
-  if (S_ISDIR(inode.mode())) co_return co_await subtrees_.check_directory(scope->subtree, inode_id);
-  proto::SessionRequest::AuthorizedFile& file = *request->add_authorized_files();
-  file.set_inode_id(inode_id);
-  file.set_moved_parent_id(inode.moved_parent_id());
-  file.set_linked_parent_count(inode.linked_parent_ids_size());
-  if (!request->has_link() && state_.get_tables().capabilities.find_holder(session_id, inode_id)) {
-    if (inode.moved_parent_id() == 0) co_return {};
-    const Result<void> access = co_await check_moved_file(scope, &inode);
-    if (access || has_error(access, ErrorCode::kOverloaded)) co_return access;
-  }
-  // This code makes the kernel look the path up again.
-  Result<void> refusal = make_error(
-      ErrorCode::kStaleInode, "inode_id={} has no known link in the {}", inode_id, scope->format());
   size_t hint_count = 0;
   for (const proto::LinkHint& hint : request->link_hints()) {
-    if (hint.inode_id() != inode_id || ++hint_count > kMaxLinkHintCount) continue;
+    if (hint.inode_id() != file->inode_id() || ++hint_count > kMaxLinkHintCount) continue;
     const Result<void> access =
         co_await subtrees_.check_directory(scope->subtree, hint.parent_id());
     if (!access) {
@@ -185,9 +170,67 @@ Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId s
     }
     CAPFS_CO_ASSIGN_OR_RETURN(const auto entry,
                               co_await records_.read_entry(hint.parent_id(), hint.name()));
-    if (entry.inode_id() == inode_id) co_return {};
+    if (entry.inode_id() == file->inode_id() && !entry.has_trash()) co_return {};
   }
   co_return refusal;
+}
+
+Task<Result<void>> Authorizer::check_last_link(const AccessScope* scope,
+                                               const proto::Attributes* file) {
+  const proto::LinkRecord& record = file->link_record();
+  // It was removed before format version 7.
+  if (record.last_parent_id() == 0) co_return {};
+  Result<void> access = co_await subtrees_.check_directory(scope->subtree, record.last_parent_id());
+  // A removed directory was inside if its nearest remaining ancestor is.
+  for (const InodeId ancestor_id : std::views::reverse(record.last_ancestor_ids())) {
+    if (!has_error(access, ErrorCode::kStaleInode)) break;
+    access = co_await subtrees_.check_directory(scope->subtree, ancestor_id);
+  }
+  if (access || has_error(access, ErrorCode::kOverloaded)) co_return access;
+  co_return make_file_refusal(*scope, *file);
+}
+
+// A pin authorizes nothing by itself, because the file may have left the subtree since.
+Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId session_id,
+                                           InodeId inode_id, proto::SessionRequest* request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto inode, co_await records_.read_inode(inode_id));
+  if (S_ISDIR(inode.mode())) co_return co_await subtrees_.check_directory(scope->subtree, inode_id);
+  proto::SessionRequest::AuthorizedFile& file = *request->add_authorized_files();
+  file.set_inode_id(inode_id);
+  file.set_lost_link_count(inode.link_record().lost_link_count());
+  if (count_visible_links(inode) > 0) co_return co_await check_links(scope, &inode, request);
+  if (request->has_link() || !state_.get_tables().capabilities.find_holder(session_id, inode_id)) {
+    co_return make_file_refusal(*scope, inode);
+  }
+  co_return co_await check_last_link(scope, &inode);
+}
+
+// A restore adds a link, so the file must not have left the subtree through another one.
+Task<Result<void>> Authorizer::check_restore(const AccessScope* scope,
+                                             const proto::SessionRequest* request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const auto entry,
+      co_await records_.read_entry(request->trash().parent_id(), request->trash().name()));
+  if (entry.inode_id() == 0)
+    co_return make_error(ErrorCode::kNotFound, "the trash entry is absent");
+  if (S_ISDIR(entry.type())) co_return {};
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, co_await records_.read_inode(entry.inode_id()));
+  const Result<void> access =
+      co_await (count_visible_links(file) > 0 ? check_links(scope, &file, request)
+                                              : check_last_link(scope, &file));
+  if (access || has_error(access, ErrorCode::kOverloaded)) co_return access;
+  co_return make_error(ErrorCode::kPermissionDenied, "{}", access.error().message);
+}
+
+Task<Result<void>> Authorizer::check_file_query(const AccessScope* scope, SessionId session_id,
+                                                InodeId inode_id) {
+  const auto holder = state_.get_tables().capabilities.find_holder(session_id, inode_id);
+  if (!holder || has_bits(holder->bits, kRead)) co_return {};
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto file, co_await records_.read_inode(inode_id));
+  // A query has no hints, which a file from before format version 7 would need.
+  if (!file.has_link_record()) co_return {};
+  proto::SessionRequest request;
+  co_return co_await check_inode(scope, session_id, inode_id, &request);
 }
 
 Task<Result<Reply<proto::CheckSessionResponse>>> Authorizer::check_session(

@@ -23,6 +23,9 @@ class Authorizer {
   Task<Result<void>> check_directory(const PeerIdentity& peer, InodeId directory_id) {
     return subtrees_.check_directory(peer.scope.subtree, directory_id);
   }
+  // The same for a file. A session that still has kRead may read it, wherever it is.
+  Task<Result<void>> check_file_query(const AccessScope* scope, SessionId session_id,
+                                      InodeId inode_id);
 
  private:
   struct QueuedMessage {
@@ -41,8 +44,12 @@ class Authorizer {
   bool has_unapplied_predecessor(SessionId session_id, uint64_t sequence) const;
   Task<Result<void>> authorize_request(const AccessScope* scope, SessionId session_id,
                                        proto::SessionRequest* request);
-  // Succeeds if a directory that has had a link to `inode` since its last move is in the subtree.
-  Task<Result<void>> check_moved_file(const AccessScope* scope, const proto::Attributes* inode);
+  // These fail with kStaleInode or kOverloaded unless a recorded or hinted link of `file`, or its
+  // last link before its removal, is in the subtree.
+  Task<Result<void>> check_links(const AccessScope* scope, const proto::Attributes* file,
+                                 const proto::SessionRequest* request);
+  Task<Result<void>> check_last_link(const AccessScope* scope, const proto::Attributes* file);
+  Task<Result<void>> check_restore(const AccessScope* scope, const proto::SessionRequest* request);
   Task<Result<void>> check_inode(const AccessScope* scope, SessionId session_id, InodeId inode_id,
                                  proto::SessionRequest* request);
   Task<Result<Reply<proto::CheckSessionResponse>>> check_session(

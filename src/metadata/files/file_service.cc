@@ -208,6 +208,10 @@ class FileService : public ReplicatedService {
       return read_extents(state_, request, page_groups_);
     };
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
+    if (!caller.peer.scope.subtree.empty()) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await authorizer_.check_file_query(
+          &caller.peer.scope, request.session().session_id(), request.inode_id()));
+    }
     if (auto response = co_await context_.query_store(read_page)) co_return response;
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     co_return co_await context_.query_store(read_page);

@@ -35,6 +35,10 @@ enum class CommandFeature : uint8_t {
   kReleasingCommits = 6,
   // Removals may keep their entry in the trash, and a single shard also runs transactions.
   kTrash = 6,
+  // Changes of entries maintain Attributes::link_record.
+  kLinkRecords = 7,
+  // A change of a directory's mode or owner waits for the transactions on its entries.
+  kOrderedPermissionChanges = 7,
   // A commit maintains Attributes::unsynced_hole_offset and Attributes::size_before_flush.
   kUnsyncedHoles = 7,
   // The end of its creator's session makes the end of an OPEN write-once file incomplete.

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "metadata/files/namespace/ancestry.h"
 #include "metadata/files/namespace/file_content.h"
+#include "metadata/files/namespace/link_record.h"
 #include "metadata/files/namespace/permission_check.h"
 #include "metadata/files/namespace/quota_inheritance.h"
 #include "metadata/files/namespace/trash_plan.h"
@@ -501,6 +502,8 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
   CAPFS_RETURN_IF_ERROR(planner.add_operation(request));
   OperationPlan plan = planner.take_plan();
   CAPFS_RETURN_IF_ERROR(check_permissions(store, request, plan));
+  // Only the leader plans a TrashOperation, so no old command depends on its result.
+  if (request.records_links() || request.has_trash()) update_link_records(store, request, plan);
   CAPFS_RETURN_IF_ERROR(apply_quota_rules(store, request, plan));
   return plan;
 }

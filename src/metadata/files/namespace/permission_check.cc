@@ -3,8 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
-
+#include "protocol/caller_access.h"
 #include "protocol/request_access.h"
 #include "protocol/trash.h"
 
@@ -14,10 +13,7 @@ namespace {
 using proto::Attributes;
 
 Result<void> check_owner(const proto::Caller& caller, const Attributes& inode) {
-  const auto has_owner = [&inode](const proto::Caller::UserRange& range) {
-    return inode.uid() >= range.first_uid() && inode.uid() - range.first_uid() < range.count();
-  };
-  if (caller.uid() == inode.uid() || std::ranges::any_of(caller.overridden_owners(), has_owner)) {
+  if (caller.uid() == inode.uid() || contains_user(caller.overridden_owners(), inode.uid())) {
     return {};
   }
   return make_error(ErrorCode::kNotPermitted, "uid={} does not own inode_id={} with uid={}",
@@ -63,10 +59,23 @@ const proto::Caller* find_removing_caller(const proto::SessionRequest& request) 
   return request.rename().has_caller() ? &request.rename().caller() : nullptr;
 }
 
+// Returns an empty caller unless `request` changes entries and names one.
+const proto::Caller& get_entry_caller(const proto::SessionRequest& request) {
+  if (const proto::Caller* caller = find_removing_caller(request)) return *caller;
+  if (request.has_create()) return request.create().caller();
+  return request.has_link() ? request.link().caller() : request.trash().caller();
+}
+
+Result<void> check_directory_write(const proto::SessionRequest& request,
+                                   const Attributes& directory, uint32_t access_mode) {
+  if (request.squashes_root()) CAPFS_RETURN_IF_ERROR(check_squashed_write(directory));
+  return check_caller_access(get_entry_caller(request), directory, access_mode);
+}
+
 Result<void> check_entry_change(const NamespaceView& store, const proto::SessionRequest& request,
                                 const PlannedEntry& planned) {
   CAPFS_ASSIGN_OR_RETURN(const Attributes parent, store.get_inode(planned.parent_id));
-  if (request.squashes_root()) CAPFS_RETURN_IF_ERROR(check_squashed_write(parent));
+  CAPFS_RETURN_IF_ERROR(check_directory_write(request, parent, W_OK | X_OK));
   if ((parent.mode() & S_ISVTX) == 0) return {};
   const auto entry = store.find_entry(planned.parent_id, planned.entry.name());
   if (!entry) return {};
@@ -78,11 +87,12 @@ Result<void> check_entry_change(const NamespaceView& store, const proto::Session
 }
 
 // A move to another parent changes the directory's "..", for which Linux requires write permission.
-Result<void> check_squashed_moves(const NamespaceView& store, const OperationPlan& plan) {
+Result<void> check_directory_moves(const NamespaceView& store, const proto::SessionRequest& request,
+                                   const OperationPlan& plan) {
   for (const PlannedInode& planned : plan.inodes) {
     CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(planned.attributes.inode_id()));
     if (inode.parent_id() != planned.attributes.parent_id()) {
-      CAPFS_RETURN_IF_ERROR(check_squashed_write(inode));
+      CAPFS_RETURN_IF_ERROR(check_directory_write(request, inode, W_OK));
     }
   }
   return {};
@@ -99,13 +109,17 @@ Result<void> check_permissions(const NamespaceView& store, const proto::SessionR
       CAPFS_RETURN_IF_ERROR(check_owner(change.caller(), inode));
     }
   }
-  if (!request.squashes_root() && find_removing_caller(request) == nullptr) return {};
+  if (!request.squashes_root() && find_removing_caller(request) == nullptr &&
+      get_entry_caller(request).gids().empty()) {
+    return {};
+  }
   for (const PlannedEntry& planned : plan.entries) {
     CAPFS_RETURN_IF_ERROR(check_entry_change(store, request, planned));
   }
+  if (plan.moves_directory) CAPFS_RETURN_IF_ERROR(check_directory_moves(store, request, plan));
+  if (!request.squashes_root()) return {};
   const std::optional<RequestAccess> access = get_request_access(request);
-  if (!request.squashes_root() || !access) return {};
-  if (plan.moves_directory) CAPFS_RETURN_IF_ERROR(check_squashed_moves(store, plan));
+  if (!access) return {};
   for (const InodeId inode_id : access->inode_ids) {
     CAPFS_ASSIGN_OR_RETURN(const Attributes inode, store.get_inode(inode_id));
     CAPFS_RETURN_IF_ERROR(check_squashed_change(change, inode));

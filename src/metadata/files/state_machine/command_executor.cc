@@ -73,8 +73,11 @@ void clear_parents_of_linked_files(OperationPlan& plan) {
 Result<void> check_authorized_files(const NamespaceStore& store, const Request& request) {
   for (const Request::AuthorizedFile& file : request.authorized_files()) {
     const Result<proto::Attributes> inode = store.get_inode(file.inode_id());
-    if (inode && (inode->moved_parent_id() != file.moved_parent_id() ||
-                  std::cmp_less(inode->linked_parent_ids_size(), file.linked_parent_count()))) {
+    if (!inode) continue;
+    if (file.has_lost_link_count()
+            ? inode->link_record().lost_link_count() != file.lost_link_count()
+            : inode->moved_parent_id() != file.moved_parent_id() ||
+                  std::cmp_less(inode->linked_parent_ids_size(), file.linked_parent_count())) {
       return make_error(ErrorCode::kOverloaded,
                         "inode_id={} was moved after the request was authorized", file.inode_id());
     }
@@ -240,6 +243,9 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
   tables_.totals.set_last_ticket(tables_.totals.last_ticket() + 1);
   Waiter waiter{
       .ticket = tables_.totals.last_ticket(), .session_id = session.id, .request = request};
+  if (changes_entries(request)) {
+    waiter.request.set_records_links(has_feature(CommandFeature::kLinkRecords));
+  }
   if (has_feature(CommandFeature::kTrash)) {
     CAPFS_RETURN_IF_ERROR(prepare_trash_request(time_, waiter.request));
     if (request.has_trash()) {

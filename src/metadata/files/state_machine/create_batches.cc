@@ -118,15 +118,17 @@ void CommandExecutor::start_create_batch(SessionId session_id, proto::OperationR
 
 Result<void> CommandExecutor::execute_batched_create(const Session& session,
                                                      const proto::SessionRequest& request) {
+  proto::SessionRequest create = request;
+  create.set_records_links(has_feature(CommandFeature::kLinkRecords));
   CAPFS_ASSIGN_OR_RETURN(const OperationPlan plan,
-                         plan_batched_create(store_, tables_, session, request));
+                         plan_batched_create(store_, tables_, session, create));
   // The client cannot repeat it. The reserved IDs bound the excess, because a create that renews
   // them is subject to the limit.
   if (!has_feature(CommandFeature::kBatchedCreatesAbovePinLimit)) {
     CAPFS_RETURN_IF_ERROR(check_pin_limit(session.id, plan));
   }
   tables_.sessions.find(session.id)->reserved_inode_ids.set_begin(plan.inode_id + 1);
-  execute_plan({.session_id = session.id, .request = request}, plan);
+  execute_plan({.session_id = session.id, .request = std::move(create)}, plan);
   return {};
 }
 

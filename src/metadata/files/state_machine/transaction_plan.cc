@@ -130,6 +130,7 @@ TransactionPlan plan_transaction(const NamespaceView& records,
     change.set_moved_parent_id(inode.moved_parent_id());
     *change.mutable_linked_parent_ids() = inode.linked_parent_ids();
     *change.mutable_moved_ancestor_ids() = inode.moved_ancestor_ids();
+    if (inode.has_link_record()) *change.mutable_link_record() = inode.link_record();
     if (inode.has_inherited_quotas()) *change.mutable_inherited_quotas() = inode.inherited_quotas();
   }
 

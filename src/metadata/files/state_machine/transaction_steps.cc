@@ -37,6 +37,13 @@ std::optional<InodeId> CommandExecutor::find_lock_conflict(const Waiter& waiter,
       return claim.inode_id;
     }
   }
+  // A transaction checks the permissions of its directories once it has its locks.
+  const proto::SetAttributesOperation& change = waiter.request.set_attributes();
+  if (has_feature(CommandFeature::kOrderedPermissionChanges) &&
+      (change.has_mode() || change.has_uid() || change.has_gid()) &&
+      table.is_locked(change.inode_id())) {
+    return change.inode_id();
+  }
   return table.find_conflict(make_lock_set(plan));
 }
 
@@ -189,6 +196,7 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     inode->set_moved_parent_id(has_unrecorded_link ? 0 : change.moved_parent_id());
     *inode->mutable_linked_parent_ids() = change.linked_parent_ids();
     *inode->mutable_moved_ancestor_ids() = change.moved_ancestor_ids();
+    if (change.has_link_record()) *inode->mutable_link_record() = change.link_record();
     if (change.link_count_change() >= 0) {
       set_inherited_quotas(change.has_inherited_quotas() ? &change.inherited_quotas() : nullptr,
                            *inode);
