@@ -206,7 +206,8 @@ Task<Result<void>> BlobStore::discard_damaged_copy(Digest digest) {
   if (!has_blob(digest)) co_return {};
   const Result<Buffer> plain = co_await read_copy(digest, locations_.at(digest));
   if (is_damaged_or_missing(plain)) {
-    spdlog::warn("replacing a copy: {}", plain.error().message);
+    spdlog::warn("replacing a pack: {}", plain.error().message);
+    packs_[locations_.at(digest).pack_index].is_unused = true;
     locations_.erase(digest);
     co_return {};
   }

@@ -128,6 +128,8 @@ TEST_F(UntrackedWriteTest, EvictionAfterRevokeMakesFileIncomplete) {
 TEST_F(UntrackedWriteTest, EvictionAfterEndKeepsFileAndModificationTime) {
   ASSERT_OK(end_untracked_writes(/*is_lost=*/false));
   ASSERT_OK(get_writer().run(get_writer().get_client().sync(handle)));
+  get_writer().get_client().close(handle);
+  ASSERT_OK(get_writer().run(get_writer().get_client().sync_all()));
   get_writer().get_client().abandon_sessions("the test evicts the writer");
   expect_sealed(path, "bytes");
   EXPECT_EQ(get_reader().run(get_reader().stat_path(path)).value().modification_time().seconds(),
@@ -216,6 +218,45 @@ TEST_F(WriteOnceTest, DeathOfCreatorEndsTheWait) {
                ErrorCode::kNotPermitted);
   ASSERT_OK(get_writer().run(get_writer().get_client().recover({inode_id})));
   expect_sealed(path, "old");
+}
+
+TEST_F(WriteOnceTest, SyncedPrefixOfDeadCreatorIsIncomplete) {
+  ASSERT_OK(sync_file(get_writer(), start_file("prefix")));
+  const InodeId inode_id = get_inode_id(path);
+  const auto read = start_waiting_read();
+  get_writer().get_host().cut_power();
+  ASSERT_TRUE(get_world().run_until_complete(read));
+  EXPECT_ERROR(read.get_result(), ErrorCode::kLostWrite);
+  ASSERT_OK(get_reader().run(get_reader().get_client().recover({inode_id})));
+  EXPECT_TRUE(has_content(read_file(get_reader(), path), "prefix"));
+}
+
+TEST_F(WriteOnceTest, EndOfSessionFailsTheCreatorOfASyncedPrefix) {
+  const FileHandle handle = start_file("prefix");
+  ASSERT_OK(sync_file(get_writer(), handle));
+  get_writer().get_client().abandon_sessions("test");
+  EXPECT_ERROR(get_writer().run(get_writer().write_range(handle, 6, "x")), ErrorCode::kLostWrite);
+  EXPECT_ERROR(get_writer().run(get_writer().get_client().sync_all()), ErrorCode::kLostWrite);
+  EXPECT_ERROR(read_file(get_reader(), path), ErrorCode::kLostWrite);
+}
+
+TEST_F(WriteOnceTest, SyncOfFileSystemSavesTheClose) {
+  const FileHandle handle = start_file("whole");
+  ASSERT_OK(sync_file(get_writer(), handle));
+  ASSERT_OK(get_reader().run(get_reader().get_client().flush_unsealed_file(get_inode_id(path))));
+  get_writer().get_client().close(handle);
+  ASSERT_OK(get_writer().run(get_writer().get_client().sync_all()));
+  get_writer().get_host().cut_power();
+  EXPECT_TRUE(has_content(read_file(get_reader(), path), "whole"));
+}
+
+TEST_F(WriteOnceTest, ShutdownSavesTheClose) {
+  const FileHandle handle = start_file("whole");
+  ASSERT_OK(sync_file(get_writer(), handle));
+  ASSERT_OK(get_reader().run(get_reader().get_client().flush_unsealed_file(get_inode_id(path))));
+  get_writer().get_client().close(handle);
+  ASSERT_OK(get_writer().run(get_writer().get_client().shut_down()));
+  EXPECT_TRUE(has_content(read_file(get_reader(), path), "whole"));
 }
 
 TEST_F(WriteOnceTest, FileThatWasNeverOpenedIsSealed) {

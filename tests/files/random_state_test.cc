@@ -147,7 +147,11 @@ class RandomStateTest : public testing::TestWithParam<uint64_t> {
         ASSERT_EQ(inode.attributes.link_count(), current.link_count());
       if (has_bits(inode.bits, kCache)) ASSERT_EQ(inode.attributes.mode(), current.mode());
       if ((inode.bits & (kRead | kList)) != 0) {
-        ASSERT_EQ(inode.attributes.SerializeAsString(), current.SerializeAsString());
+        proto::Attributes cached = inode.attributes;
+        // The client's own release of kWrite removes this field, and has no reply.
+        if (!has_bits(inode.bits, kWrite) && !current.has_unsynced_hole_offset())
+          cached.clear_unsynced_hole_offset();
+        ASSERT_EQ(cached.SerializeAsString(), current.SerializeAsString());
       }
     }
   }

@@ -20,9 +20,7 @@ class MemoryObjectStore final : public ObjectStore {
   Result<void> write_object(const std::string& name, std::string_view content,
                             const Precondition& precondition) override {
     CAPFS_RETURN_IF_ERROR(precondition());
-    CAPFS_RETURN_IF_ERROR(count_change(name));
-    objects[name] = content;
-    return {};
+    return apply_change(name, [this, name, copy = std::string(content)] { objects[name] = copy; });
   }
   Result<Buffer> read_object(const std::string& name, Range range) override {
     if (!objects.contains(name)) return make_error(ErrorCode::kNotFound, "{} is absent", name);
@@ -38,9 +36,7 @@ class MemoryObjectStore final : public ObjectStore {
   }
   Result<void> remove_object(const std::string& name, const Precondition& precondition) override {
     CAPFS_RETURN_IF_ERROR(precondition());
-    CAPFS_RETURN_IF_ERROR(count_change(name));
-    objects.erase(name);
-    return {};
+    return apply_change(name, [this, name] { objects.erase(name); });
   }
 
   uint64_t count_bytes() const {
@@ -51,12 +47,18 @@ class MemoryObjectStore final : public ObjectStore {
 
   std::map<std::string, std::string> objects;
   size_t remaining_change_count = SIZE_MAX;  // Locks do not count.
+  std::function<void()> failed_change;       // The first, which may still take effect.
 
  private:
-  Result<void> count_change(const std::string& name) {
-    if (name.starts_with("locks/")) return {};
-    if (remaining_change_count == 0) return make_error(ErrorCode::kIoError, "injected fault");
-    --remaining_change_count;
+  Result<void> apply_change(const std::string& name, std::function<void()> change) {
+    if (!name.starts_with("locks/")) {
+      if (remaining_change_count == 0) {
+        if (!failed_change) failed_change = std::move(change);
+        return make_error(ErrorCode::kIoError, "injected fault");
+      }
+      --remaining_change_count;
+    }
+    change();
     return {};
   }
 };
@@ -324,6 +326,94 @@ TEST_F(DataBackupTest, DirectoryWithUnloggedCreatesGetsTheMarker) {
   ASSERT_OK(restore_path());
   EXPECT_ERROR(read_file(get_reader(), fmt::format("/output/{}", kLostCreatesName)),
                ErrorCode::kLostWrite);
+  EXPECT_ERROR(get_reader().run(get_reader().resolve_path("/output/absent")),
+               ErrorCode::kLostWrite);
+
+  // This backup has the marker itself.
+  ASSERT_OK(back_up());
+  ASSERT_OK(restore_path({{"output"}, {"copy"}}));
+  EXPECT_ERROR(get_reader().run(get_reader().resolve_path("/copy/absent")), ErrorCode::kLostWrite);
+  EXPECT_EQ(check_files().value().faults, std::vector<std::string>());
+  start_empty_cluster(kShardCount);
+  ASSERT_OK(restore_path({{"output"}, {}}));
+  EXPECT_ERROR(get_reader().run(get_reader().resolve_path("/absent")), ErrorCode::kLostWrite);
+  const InodeId marker_id = get_inode_id(fmt::format("/{}", kLostCreatesName));
+  EXPECT_TRUE(get_reader().run(get_reader().get_client().recover({marker_id})).value().is_removed);
+  EXPECT_ERROR(get_reader().run(get_reader().resolve_path("/absent")), ErrorCode::kNotFound);
+}
+
+TEST_F(DataBackupTest, OpenWriteOnceFileIsIncomplete) {
+  proto::SetAttributesOperation change;
+  change.set_is_write_once(true);
+  set_attributes("/", change);
+  const FileHandle handle = open_file(get_writer(), "/file", true);
+  write_range(get_writer(), handle, 0, "prefix");
+  ASSERT_OK(sync_file(get_writer(), handle));
+  EXPECT_EQ(back_up().value().manifest.incomplete_file_count(), 1);
+  ASSERT_OK(restore_path({{"file"}, {"copy"}}));
+  EXPECT_ERROR(read_file(get_reader(), "/copy"), ErrorCode::kLostWrite);
+}
+
+TEST_F(DataBackupTest, LateChangeOfAFailedWriterDamagesNoBackup) {
+  const std::string content = generate_bytes(20 * kKiB);
+  save_file(get_writer(), "/file", content);
+  ASSERT_OK(back_up());
+  const auto objects = store->objects;
+  for (size_t change_count = 0;; ++change_count) {
+    SCOPED_TRACE(change_count);
+    remove_file("/file");
+    save_file(get_writer(), "/other", generate_bytes(20 * kKiB));
+    store->objects = objects;
+    store->remaining_change_count = change_count;
+    std::ignore = back_up({.kept_count = 1});
+    store->remaining_change_count = SIZE_MAX;
+    const std::function<void()> late_change = std::exchange(store->failed_change, nullptr);
+    if (!late_change) break;
+    remove_file("/other");
+    save_file(get_writer(), "/file", content);
+    const auto interrupted_objects = store->objects;
+    for (const std::optional<uint32_t> kept_count : {std::optional<uint32_t>(), {5}}) {
+      store->objects = interrupted_objects;
+      ASSERT_OK(back_up({.kept_count = kept_count}).value().pruning);
+      late_change();
+      ASSERT_OK(verify_store());
+      ASSERT_OK(back_up({.kept_count = 5}).value().pruning);
+      ASSERT_OK(verify_store());
+    }
+  }
+}
+
+TEST_F(DataBackupTest, PruningKeepsTheBackupsOfAnotherIncarnation) {
+  save_files("/file-", 3);
+  ASSERT_OK(back_up());
+  start_empty_cluster(kShardCount, /*seed=*/2);
+  EXPECT_ERROR(back_up({.kept_count = 1}), ErrorCode::kInvalidArgument);
+  save_file(get_writer(), "/new", "new");
+  ASSERT_OK(back_up({.kept_count = 1}));
+  const PruningResult pruning = back_up({.kept_count = 1}).value().pruning.value();
+  EXPECT_EQ(pruning.removed_count, 1);
+  EXPECT_EQ(pruning.foreign_count, 1);
+  ASSERT_OK(restore_path({}, 1));
+  expect_all_files(get_reader());
+}
+
+TEST_F(DataBackupTest, ManifestOfFormat3IsPrunedOnlyByItsOwnFileSystem) {
+  save_files("/file-", 3);
+  proto::DataBackupManifest manifest = back_up().value().manifest;
+  manifest.set_format_version(3);
+  manifest.clear_root_incarnation();
+  store->objects.erase("manifests/" + store->list_objects("manifests")->front());
+  const std::string content = manifest.SerializeAsString();
+  store->objects["manifests/1-" + get_content_name(content)] = content;
+  const auto objects = store->objects;
+  EXPECT_EQ(back_up({.kept_count = 1}).value().pruning.value().removed_count, 1);
+
+  store->objects = objects;
+  start_empty_cluster(kShardCount, /*seed=*/2);
+  save_file(get_writer(), "/new", "new");
+  EXPECT_EQ(back_up({.kept_count = 1}).value().pruning.value().removed_count, 0);
+  ASSERT_OK(restore_path({}, 1));
+  expect_all_files(get_reader());
 }
 
 TEST_F(DataBackupTest, LostChunkIsRestoredAsIncompleteAndPreventsPruning) {
