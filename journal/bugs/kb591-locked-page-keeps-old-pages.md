@@ -11,7 +11,7 @@ for the daemon and for the watchdog. The revoke did not count as progressing. Si
 **Fix.**
 
 - A running daemon reports a revoke as progressing while its page invalidation waits and none of its own unanswered requests can be the cause. The writer waits, and nobody is evicted.
-  An invalidation returns its slot after 200 ms.
+  An invalidation returns its slot after 200 ms, and after 1 s the page limit evicts other files instead.
 - When a lease does end, the watchdog's `InvalidationSplitter` notices a call whose thread has used no CPU time for 20 ms. Other threads go on with the queued files, and repeat the range in steps:
   2 MiB or more at first, then single pages in the step that sleeps. Only the locked pages remain. The invalidation before a restart or takeover uses it too.
 
@@ -26,6 +26,6 @@ for the daemon and for the watchdog. The revoke did not count as progressing. Si
 **Cost.** Ten more idle threads in each watchdog. A writer of that file waits until the job gets a core, without a limit; before, it waited for two leases.
 
 **What remains** (from the code; not reproduced). After the end of a lease, the locked page itself has old bytes. When the job runs again, a fault can map it in the moment before the sleeping call gets its lock.
-No call removes a locked page. While no thread can be started, the 8 reserved ones cover about three locked pages. At the page limit, page reads of other files wait if the file with the locked page is the next to be evicted.
+No call removes a locked page. While no thread can be started, the 8 reserved ones cover about three locked pages.
 
-**Tests.** `starved_reader_keeps_old_pages.py`, also with `CASE=pause` and `CASE=crash`, and `InvalidationSplitterTest`. With 0.5.0, each case loaded the old byte.
+**Tests.** `starved_reader_keeps_old_pages.py`, also with `CASE=pause` and `CASE=crash`, `InvalidationSplitterTest` and `PageCacheTest.LockedPage…`. With 0.5.0, each case loaded the old byte.

@@ -23,11 +23,13 @@ class RecordingKernel final : public ModelKernel {
 
   InvalidationThread invalidate_pages(NodeId node_id, PageRange range,
                                       Callback on_return) override {
+    if (node_id == locked_node_id) return nullptr;
     invalidated_ranges.add(range.begin, range.end);
     return ModelKernel::invalidate_pages(node_id, range, std::move(on_return));
   }
 
   RangeSet invalidated_ranges;
+  std::optional<NodeId> locked_node_id;  // Its calls never return.
 };
 
 // A call that covers a later READ is abandoned, and can remove its pages after a job has pinned
@@ -52,6 +54,31 @@ TEST(PageCacheTest, EvictionFromWritableNodeCoversOnlyOldAnsweredPages) {
 
   EXPECT_TRUE(kernel.invalidated_ranges.contains(0, 8 * kMiB));
   EXPECT_FALSE(kernel.invalidated_ranges.overlaps(24 * kMiB, kUnboundedEnd));
+  world.crash_all_processes();
+}
+
+TEST(PageCacheTest, LockedPageDoesNotBlockThePageReadsOfOtherNodesAtTheBudget) {
+  sim::World world(/*seed=*/1);
+  sim::SimulatedProcess& process = world.get_host("worker").start_process();
+  testing::StrictMock<MockDaemon> daemon;
+  RecordingKernel kernel(process.get_loop(), daemon, {});
+  Metrics metrics;
+  PageCache pages(process.get_loop(), kernel, metrics,
+                  {.budget_bytes = 64 * kMiB, .on_pages_removed = [](Node&) {}});
+  std::vector<NodePointer> nodes;
+  for (NodeId node_id = 2; node_id < 4; ++node_id) {
+    const NodePointer node = nodes.emplace_back(std::make_shared<Node>());
+    node->id = node_id;
+    node->lookup_count = 1;
+    pages.record_page_reply(*node, node_id, {0, 32 * kMiB});
+  }
+  kernel.locked_node_id = nodes.front()->id;
+
+  const auto admission = process.start_task(pages.wait_for_page_admission(nodes.back()));
+  EXPECT_TRUE(world.run_until_complete(admission, 60s));
+
+  EXPECT_TRUE(nodes.front()->has_pages());
+  EXPECT_FALSE(nodes.back()->has_pages());
   world.crash_all_processes();
 }
 

@@ -6,12 +6,13 @@ namespace capfs::fuse {
 
 // The invalidation calls for one node that are still awaited.
 struct PageInvalidation {
-  explicit PageInvalidation(EventLoop& loop) : completion(loop) {}
+  explicit PageInvalidation(EventLoop& loop) : start_time(loop.get_time()), completion(loop) {}
 
   void complete_if_idle() const {
     if (calls.empty()) completion.set_value();
   }
 
+  const TimePoint start_time;
   std::map<uint64_t, PageRange> calls;
   uint64_t next_call_id = 0;
   // Pages past the end of file that were answered meanwhile.
@@ -43,6 +44,7 @@ constexpr Duration kDirtyPagePollInterval = 5ms;
 constexpr Duration kWriteBackInterval = 50ms;
 constexpr Duration kWritableSlotTimeout = 10ms;
 constexpr Duration kReadOnlySlotTimeout = 200ms;
+constexpr Duration kStalledInvalidationTimeout = 1s;
 
 // A write-back can wait for dirty memory, and so for the data servers, and the holder of a page's
 // lock for a core. Another node's revoke or lapsed lease cannot wait that long.
@@ -282,13 +284,27 @@ Task<> PageCache::wait_for_page_admission(NodePointer node) {
                                   nodes_with_pages_.size() > options_.max_node_count);
   };
   while (node->pages.invalidation || exceeds_budget()) {
-    if (node->pages.invalidation) {
+    const auto oldest = std::ranges::find_if(
+        nodes_with_pages_, [this](const auto& entry) { return !is_stalled(*entry.second); });
+    if (node->pages.invalidation || oldest == nodes_with_pages_.end()) {
       co_await invalidation_ended_.wait();
-    } else {
-      const NodePointer victim = nodes_with_pages_.begin()->second;
-      if (!co_await evict_old_pages(victim)) co_await invalidate_pages(victim);
+      continue;
+    }
+    const NodePointer victim = oldest->second;
+    const Promise<> completion(loop_);
+    tasks_.spawn(signal_completion(evict_pages(victim), completion));
+    while (!co_await completion.wait_for(kStalledInvalidationTimeout) && !is_stalled(*victim)) {
     }
   }
+}
+
+Task<> PageCache::evict_pages(NodePointer node) {
+  if (!co_await evict_old_pages(node)) co_await invalidate_pages(node);
+}
+
+bool PageCache::is_stalled(const Node& node) const {
+  return node.pages.invalidation && !node.is_writable() &&
+         loop_.get_time() - node.pages.invalidation->start_time >= kStalledInvalidationTimeout;
 }
 
 void PageCache::record_page_reply(Node& node, uint64_t unique, PageRange range) {

@@ -76,6 +76,9 @@ class PageCache {
 
   // Removes all but the newest pages of a writable node. Returns false if it has no others.
   Task<bool> evict_old_pages(NodePointer node);
+  Task<> evict_pages(NodePointer node);
+  // True if the invalidation of its clean pages must be waiting for a thread of an application.
+  bool is_stalled(const Node& node) const;
   Task<SharedPermit> begin_invalidation(NodePointer node);
   Task<> run_calls(NodePointer node, RangeSet ranges);
   void end_invalidation(Node& node);
