@@ -85,6 +85,7 @@ capfs_add_layer(metadata capfs_raft capfs_rpc absl::btree absl::flat_hash_map Bo
 capfs_add_layer(data capfs_rpc absl::btree absl::flat_hash_set)
 capfs_add_layer(client capfs_rpc absl::flat_hash_map)
 capfs_add_layer(fuse capfs_client PkgConfig::BPF PkgConfig::FUSE PkgConfig::URING)
+capfs_embed_bpf_program(capfs_fuse src/fuse/tracing/attachment_scanner.bpf.c)
 capfs_embed_bpf_program(capfs_fuse src/fuse/tracing/pin_tracer.bpf.c)
 capfs_embed_bpf_program(capfs_fuse src/fuse/tracing/transfer_tracer.bpf.c)
 capfs_add_layer(backup capfs_client capfs_metadata)

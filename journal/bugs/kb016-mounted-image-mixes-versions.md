@@ -30,4 +30,4 @@ A pinned handle can read the page cache without a request. So while such a handl
 **Tests:** `mounted_image_mixes_versions.py`. Without the fix, the loop device wrote into the new version, and each overwritten image returned new data and metadata.
 A truncated image gave `EIO` before too, because Linux 7.3 fails a short read. Some older kernels fill it with zeros (from memory of their source; not run).
 
-**Still open:** KB375, the attachments that send none of these requests (`image_below_overlay_mixes_versions.py`). overlayfs answers `statfs` from another layer.
+**Later:** [KB375](kb375-missed-attachment-mixes-versions.md) covers the attachments that send none of these requests.

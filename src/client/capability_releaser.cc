@@ -181,7 +181,7 @@ Task<> CapabilityReleaser::report_blocked_flush(InodePointer inode, bool lacks_s
     co_return;
   }
   bool may_have_truncation = inode->program_handle_count == 0;
-  while (may_have_truncation) may_have_truncation = co_await serve_truncation(inode);
+  while (may_have_truncation) may_have_truncation = co_await serve_truncation(&inodes_, inode);
   report.set_has_suspended_all_bits(true);
   if (generation != inode->session.get_generation()) co_return;
   inode->session.post(std::move(request));

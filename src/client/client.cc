@@ -773,13 +773,8 @@ std::optional<uint64_t> Client::get_pinned_version(FileHandle handle) const {
   return (*file)->inode->attributes.data_version();
 }
 
-Task<> Client::restore_pinned_version(FileHandle handle, std::optional<uint64_t> version) {
-  const std::shared_ptr<OpenFile> file = components_->get_file(handle).value_or(nullptr);
-  if (!file) co_return;
-  const bool has_attributes = (co_await get_attributes(file->inode->id)).has_value();
-  const bool is_current = has_attributes && version == file->inode->attributes.data_version();
-  file->initial_change_count = file->inode->external_change_count - (is_current ? 0 : 1);
-  file->is_version_pinned = true;
+void Client::set_version_observer(std::function<void(InodeId, bool)> observer) {
+  components_->inodes.set_version_observer(std::move(observer));
 }
 
 Result<void> Client::check_version(FileHandle handle) const {

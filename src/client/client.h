@@ -76,6 +76,7 @@ struct RestoredHandle {
   bool has_lost_writes = false;
   bool has_lost_lock = false;
   std::optional<proto::LinkHint> link_hint;  // From Client::find_link_hint().
+  std::optional<uint64_t> data_version{};    // From Client::get_pinned_version().
   // From Client::list_lock_owners(). Their locks are lost if the earlier session has ended.
   std::vector<LockOwner> lock_owners;
 };
@@ -308,8 +309,10 @@ class Client {
   void pin_version(FileHandle handle);
   // Returns the data version that `handle` has seen, or nullopt if check_version() fails.
   std::optional<uint64_t> get_pinned_version(FileHandle handle) const;
-  // As pin_version(), for a restored handle. `version` is from get_pinned_version().
-  Task<> restore_pinned_version(FileHandle handle, std::optional<uint64_t> version);
+  // `observer` runs when the client learns a new data version of an open file, before any operation
+  // can use it. `is_external` is true for a change that fails the pinned handles. It must not
+  // block.
+  void set_version_observer(std::function<void(InodeId, bool is_external)> observer);
   // By the last known attributes.
   Result<void> check_version(FileHandle handle) const;
   // Fails with kLostLock, for good, once a lock of `handle` has ended with its session.

@@ -11,9 +11,15 @@ Result<std::shared_ptr<OpenFile>> FileInheritor::restore_file(const RestoredHand
   // First, because the inode can create its session, which calls inherit_files().
   std::vector<Item>& items = items_[get_shard_id(restored.inode_id)];
   CAPFS_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(restored.inode_id));
-  auto file = std::make_shared<OpenFile>(inode, restored.is_writable,
-                                         inode->loss_count - (restored.has_lost_writes ? 1 : 0),
-                                         inode->external_change_count);
+  auto file = std::make_shared<OpenFile>(
+      inode, restored.is_writable, inode->loss_count - (restored.has_lost_writes ? 1 : 0),
+      inode->external_change_count - (restored.data_version ? 0 : 1));
+  // The first report then shows whether the file has changed without a client. The versions of two
+  // handles differ if the earlier client has crashed between their records.
+  if (const uint64_t version = inode->attributes.data_version(); restored.data_version) {
+    inode->attributes.set_data_version(version == 0 ? *restored.data_version
+                                                    : std::min(version, *restored.data_version));
+  }
   file->has_lost_lock = restored.has_lost_lock || !restored.lock_owners.empty();
   file->is_program = restored.is_program;
   if (restored.link_hint && inode->link_hints.empty()) inode->link_hints = {*restored.link_hint};

@@ -150,11 +150,9 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   const Result<InodePointer> found = get_inode(report.attributes().inode_id());
   if (!found) return;
   CachedInode& inode = **found;
-  if (report.attributes().data_version() != inode.attributes.data_version() &&
-      !has_bits(inode.held_bits, kWrite)) {
-    ++inode.external_change_count;
-  }
+  const bool is_new_version = report.attributes().data_version() != inode.attributes.data_version();
   inode.attributes = report.attributes();
+  if (is_new_version) observe_version(inode, /*is_external=*/!has_bits(inode.held_bits, kWrite));
   inode.is_mixed = report.is_mixed();
   inode.has_open_writer = report.has_open_writer();
   inode.quota_report_time = loop_.get_time();
@@ -172,6 +170,11 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   }
   if (inode.attributes.link_count() == 0) mark_for_release(inode.id);
   inode.changed.notify_all();
+}
+
+void InodeTable::observe_version(CachedInode& inode, bool is_external) {
+  if (is_external) ++inode.external_change_count;
+  if (version_observer_ && inode.handle_count > 0) version_observer_(inode.id, is_external);
 }
 
 void InodeTable::drop_bits(CachedInode& inode, CapabilityBits bits) {

@@ -37,6 +37,12 @@ class InodeTable {
   std::vector<InodePointer> list_inodes() const;
 
   void apply_report(const proto::InodeReport& report, TimePoint submit_time);
+  // Call for another client's change of the file's data that no report shows as one.
+  void record_external_change(CachedInode& inode) { observe_version(inode, /*is_external=*/true); }
+  // See Client::set_version_observer().
+  void set_version_observer(std::function<void(InodeId, bool)> observer) {
+    version_observer_ = std::move(observer);
+  }
   // Removes `bits`, and forgets what was cached under them.
   void drop_bits(CachedInode& inode, CapabilityBits bits);
 
@@ -78,12 +84,14 @@ class InodeTable {
 
  private:
   void drop_extents(CachedInode& inode);
+  void observe_version(CachedInode& inode, bool is_external);
   std::atomic<bool>& get_loss_flag();
 
   EventLoop& loop_;
   SessionTable& sessions_;
   const ClientOptions& options_;
   absl::flat_hash_map<InodeId, InodePointer> inodes_;
+  std::function<void(InodeId, bool)> version_observer_;
   std::list<InodeId> recency_;  // The least recently used first.
   std::set<InodeId> marked_inode_ids_;
   std::set<InodeId> lost_inode_ids_;

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB375
 """A loop device that is attached through overlayfs returns no bytes of a version that another mount has written later."""
 import os
 

@@ -125,14 +125,15 @@ Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end) {
   std::ignore = co_await submit_commit(inode, {}, std::move(intent));
 }
 
-Task<bool> serve_truncation(InodePointer inode) {
+Task<bool> serve_truncation(InodeTable* inodes, InodePointer inode) {
   const auto lock = co_await inode->flush_lock.acquire();
   if (!has_bits(inode->held_bits, kWrite)) co_return false;
   proto::CommitOperation commit;
   commit.set_serves_truncation(true);
   const auto reply = co_await submit_commit(inode, std::move(commit), inode->writes.sent_intent,
-                                            [inode](const proto::OperationReply& answer) {
+                                            [inodes, inode](const proto::OperationReply& answer) {
                                               if (!answer.has_truncated_size()) return;
+                                              inodes->record_external_change(*inode);
                                               discard_content(*inode, answer.truncated_size());
                                               inode->writes.is_modification_time_sent = true;
                                               inode->writes.forget_sent_modification_time();

@@ -3,7 +3,7 @@
 #include <functional>
 #include <utility>
 
-#include "client/cached_inode.h"
+#include "client/inode_table.h"
 
 namespace capfs {
 
@@ -39,7 +39,7 @@ Task<> widen_intent(InodePointer inode, uint64_t begin, uint64_t end);
 void discard_content(CachedInode& inode, uint64_t size);
 // Lets the shard execute another client's waiting truncation, and applies it to the buffered
 // writes. Requires that all bits are suspended. Returns false if no truncation was executed.
-Task<bool> serve_truncation(InodePointer inode);
+Task<bool> serve_truncation(InodeTable* inodes, InodePointer inode);
 
 // Asks the shard whether a truncation or a cross-shard removal waits for the file. The reply also
 // updates its link count.

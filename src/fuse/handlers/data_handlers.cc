@@ -337,9 +337,6 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
   CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t file_size,
                             co_await context_.client.allocate(allocation));
-  // The allocation is saved, but has changed the version of an image.
-  context_.recorder.record_write(node->inode_id);
-  context_.recorder.update_file(node->inode_id);
   // The kernel zeroes the bytes by which it raises the size, so the daemon raises it first.
   std::ignore = co_await context_.sizes.try_synchronization(node, file_size, nullptr);
   const uint64_t old_size = node->size_state.size;

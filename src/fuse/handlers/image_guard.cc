@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
+
 #include "fuse/caller/process_inspection.h"
 #include "fuse/handlers/caller_inspection.h"
 #include "fuse/mount/memory_reclaim.h"
@@ -31,7 +33,24 @@ bool may_be_embedded_image(const fuse_in_header& opener, uint64_t file_size) {
   return opener.uid == 0 && file_size >= kMinFileSize && file_size % kSectorSize == 0;
 }
 
+// The directory lists those of all namespaces.
+bool has_erofs_mount() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/sys/fs/erofs", error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().filename() != "features") return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+ImageGuard::ImageGuard(const MountContext& context)
+    : context_(context), scanner_(context.connection.get_mount().get_device_number()) {
+  context_.client.set_version_observer(std::bind_front(&ImageGuard::observe_version, this));
+}
+
+ImageGuard::~ImageGuard() { context_.client.set_version_observer(nullptr); }
 
 void ImageGuard::add_handle(const Node& node, FileHandle handle, int flags, bool has_direct_io,
                             uint32_t opener_id) {
@@ -63,28 +82,59 @@ Task<bool> ImageGuard::inspect_open(NodePointer node, FileHandle handle,
 }
 
 Task<> ImageGuard::inspect_statfs(NodePointer node, uint32_t thread_id) {
-  NodeHandles handles = list_handles(node->id);
-  if (handles.empty() ||
+  const NodeHandles handles = list_handles(node->id);
+  if (handles.empty()) co_return;
+  const bool is_visible = can_read_stack(thread_id);
+  if (is_visible &&
       !co_await inspect_caller(&context_.kernel,
                                std::bind_front(is_waiting_in, kBlockIoctlFunction, thread_id))) {
     co_return;
   }
   const Result<void> independence =
       co_await inspect_caller(&context_.kernel, &check_reclaim_independence);
-  const NodeHandles open_handles = list_handles(node->id);
-  std::erase_if(handles, [&](const auto& entry) { return !open_handles.contains(entry.first); });
-  // The request names no handle.
-  const auto has_other_opener = [&](const auto& entry) {
-    return entry.second.opener_id != thread_id;
-  };
-  if (!std::ranges::all_of(handles, has_other_opener)) std::erase_if(handles, has_other_opener);
-  for (const auto& [handle, state] : handles) {
+  const AttachmentScanner::Scan scan = scanner_.scan_node(node->id);
+  for (const auto& [handle, state] : list_handles(node->id)) {
+    const bool is_attached =
+        std::ranges::any_of(scan.attachments, [id = handle](const auto& entry) {
+          return entry.handle == id && entry.is_file_backed_mount == 0;
+        });
+    // The request names no handle.
+    const bool is_candidate = is_visible && !scan.is_complete && handles.contains(handle);
+    if (!is_attached && !is_candidate) continue;
     pin_version(node->id, handle, /*is_file_backed_mount=*/false);
     if (!independence && (state.flags & O_ACCMODE) == O_RDWR) {
       write_refusals_.emplace(handle, independence.error());
       context_.recorder.change_handle(handle,
                                       [](HandleRecord& record) { record.is_write_refused = true; });
     }
+  }
+}
+
+void ImageGuard::observe_version(InodeId inode_id, bool is_external) {
+  if (is_external) {
+    for (const NodePointer& node : context_.nodes.get_inode_nodes(inode_id)) pin_attachments(*node);
+  }
+  // Only now, because the next daemon must still find the change if this one crashes.
+  context_.recorder.record_version(inode_id);
+}
+
+void ImageGuard::pin_attachments(const Node& node) {
+  const auto entry = handles_.find(node.id);
+  // This exempts the appenders of a shared log. Nothing can be mounted from their descriptors.
+  if (entry == handles_.end() || std::ranges::all_of(entry->second, [](const auto& handle) {
+        return handle.second.is_pinned || (handle.second.flags & O_ACCMODE) == O_WRONLY;
+      })) {
+    return;
+  }
+  const AttachmentScanner::Scan scan = scanner_.scan_node(node.id);
+  for (const Attachment& attachment : scan.attachments) {
+    pin_version(node.id, attachment.handle, attachment.is_file_backed_mount != 0);
+  }
+  if (scan.is_complete || !node.has_had_erofs_superblock || !has_erofs_mount()) return;
+  // A mount of an open descriptor finds a cached superblock without a request.
+  for (const auto& [handle, state] : entry->second) {
+    if ((state.flags & O_ACCMODE) != O_WRONLY)
+      pin_version(node.id, handle, /*is_file_backed_mount=*/true);
   }
 }
 
@@ -137,6 +187,7 @@ void ImageGuard::pin_version(NodeId node_id, FileHandle handle, bool is_file_bac
   if (entry == handles_.end() || !entry->second.contains(handle)) return;
   if (is_file_backed_mount || !entry->second.at(handle).has_direct_io)
     page_readers_.emplace(node_id, handle);
+  entry->second.at(handle).is_pinned = true;
   context_.client.pin_version(handle);
   context_.recorder.change_handle(handle, [&](HandleRecord& record) {
     record.is_image = true;

@@ -5,15 +5,21 @@
 #include <unordered_map>
 
 #include "fuse/handlers/mount_context.h"
+#include "fuse/tracing/attachment_scanner.h"
 
 namespace capfs::fuse {
 
 // Recognizes the handles of loop devices and file-backed mounts, and pins their version: the file
-// system above such an *image handle* has caches that no revoke reaches. See
-// journal/bugs/kb016-mounted-image-mixes-versions.md.
+// system above such an *image handle* has caches that no revoke reaches. Each change by another
+// client makes it ask the kernel for its attachments. It also inspects the callers of an
+// attachment, because an image handle is read and written differently, and the kernel may refuse
+// the scan. See journal/bugs/kb016-mounted-image-mixes-versions.md.
 class ImageGuard {
  public:
-  explicit ImageGuard(const MountContext& context) : context_(context) {}
+  explicit ImageGuard(const MountContext& context);
+  ImageGuard(const ImageGuard&) = delete;
+  ImageGuard& operator=(const ImageGuard&) = delete;
+  ~ImageGuard();
 
   // `flags` are those of open().
   void add_handle(const Node& node, FileHandle handle, int flags, bool has_direct_io,
@@ -46,13 +52,18 @@ class ImageGuard {
     int flags = 0;
     uint32_t opener_id = 0;
     bool has_direct_io = true;
+    bool is_pinned = false;
   };
   using NodeHandles = std::map<FileHandle, HandleState>;
 
+  // See Client::set_version_observer().
+  void observe_version(InodeId inode_id, bool is_external);
+  void pin_attachments(const Node& node);
   // Returns a copy, which outlasts a suspension.
   NodeHandles list_handles(NodeId node_id) const;
 
   const MountContext context_;
+  AttachmentScanner scanner_;
   std::unordered_map<NodeId, NodeHandles> handles_;
   // The image handles that read the page cache.
   std::set<std::pair<NodeId, FileHandle>> page_readers_;

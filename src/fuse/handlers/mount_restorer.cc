@@ -23,6 +23,7 @@ RestoredHandle convert_record(FileHandle handle, const HandleRecord& record,
           .has_lost_writes = record.has_lost_writes || record.is_write_refused,
           .has_lost_lock = record.may_have_lock && lock_owners.empty(),
           .link_hint = std::move(hint),
+          .data_version = record.image_version,
           .lock_owners = std::move(lock_owners)};
 }
 
@@ -47,6 +48,7 @@ void MountRestorer::start_restoration(RestartState* state, NodeRecorder* nodes,
       continue;
     }
     handles_.restore_handle(*node, handle, record);
+    if (record.is_image) images_.pin_version(node->id, handle, record.is_file_backed_mount);
     if (node->is_writable()) context_.pinned_pages.restore_node(node);
     handles.emplace_back(handle, record);
   }
@@ -93,10 +95,7 @@ Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* no
 Task<> MountRestorer::reopen_file(FileHandle handle, HandleRecord record) {
   co_await context_.client.wait_for_inheritance(record.inode_id);
   if (record.may_have_lock) context_.recorder.record_lock(handle);
-  if (record.is_image) {
-    co_await context_.client.restore_pinned_version(handle, record.image_version);
-    images_.pin_version(record.node_id, handle, record.is_file_backed_mount);
-  } else if ((record.flags & kExecutionFlag) != 0) {
+  if ((record.flags & kExecutionFlag) != 0) {
     // Only a holder of the bits can refuse another client's write to a running program.
     std::ignore = co_await context_.client.hold_capability(record.inode_id, kSharedBits);
   } else {

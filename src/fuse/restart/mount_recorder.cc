@@ -78,6 +78,8 @@ Result<void> MountRecorder::record_final_state() {
 
 void MountRecorder::add_handle(FileHandle handle, HandleRecord record) {
   copy_link_hint(record);
+  // The client does not have an inherited handle yet.
+  if (const auto version = client_.get_pinned_version(handle)) record.image_version = version;
   handles_.put_record(handle, record);
   file_handles_.emplace(record.inode_id, handle);
   // A crash makes a new file incomplete before its first write.
@@ -105,7 +107,12 @@ void MountRecorder::copy_handle_state(FileHandle handle, HandleRecord& record) c
   if (has_error(client_.check_handle(handle), ErrorCode::kLostWrite)) {
     record.has_lost_writes = true;
   }
-  if (record.is_image) record.image_version = client_.get_pinned_version(handle);
+}
+
+void MountRecorder::record_version(InodeId inode_id) {
+  change_file_handles(inode_id, [this](FileHandle handle, HandleRecord& record) {
+    record.image_version = client_.get_pinned_version(handle);
+  });
 }
 
 void MountRecorder::copy_link_hint(HandleRecord& record) const {

@@ -75,7 +75,8 @@ struct HandleRecord {
   bool is_image = false;
   bool is_file_backed_mount = false;
   bool is_write_refused = false;
-  // The data version of an image, or nullopt if that is outdated.
+  // The file's last known data version, or nullopt for an outdated image. The kernel may have
+  // attached any handle.
   std::optional<uint64_t> image_version{};
   // See Client::find_link_hint(). The ID is 0 without a hint.
   InodeId hint_parent_id = 0;

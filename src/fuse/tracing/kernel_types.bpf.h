@@ -9,13 +9,24 @@
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
 
+struct list_head {
+  struct list_head* next;
+  struct list_head* prev;
+};
 struct super_block {
+  struct list_head s_list;
+  struct list_head s_inodes;
+  unsigned long s_magic;
+  struct block_device* s_bdev;
+  void* s_fs_info;
   __u32 s_dev;
   const char* s_subtype;
 };
 struct inode {
   struct super_block* i_sb;
   unsigned long i_ino;
+  __u32 i_rdev;
+  struct list_head i_sb_list;
 };
 struct address_space {
   struct inode* host;
@@ -32,6 +43,7 @@ struct folio {
 };
 struct file {
   struct inode* f_inode;
+  void* private_data;
 };
 struct kiocb {
   struct file* ki_filp;
@@ -99,6 +111,63 @@ struct fuse_io_priv {
 struct fuse_io_args {
   struct fuse_args_pages ap;
   struct fuse_io_priv* io;
+};
+struct fuse_file {
+  __u64 fh;
+  __u64 nodeid;
+};
+struct vfsmount {
+  struct super_block* mnt_sb;
+};
+struct path {
+  struct vfsmount* mnt;
+};
+struct fs_struct {
+  struct path root;
+};
+struct task_struct {
+  struct fs_struct* fs;
+};
+struct gendisk {
+  void* private_data;
+};
+struct block_device {
+  struct gendisk* bd_disk;
+};
+struct bdev_inode {
+  struct block_device bdev;
+  struct inode vfs_inode;
+};
+struct loop_device {
+  struct file* lo_backing_file;
+};
+struct ovl_fs {
+  unsigned int numlayer;
+};
+struct ovl_file {
+  struct file* realfile;
+  struct file* upperfile;
+};
+struct xarray {
+  void* xa_head;
+};
+struct xa_node {
+  unsigned char shift;
+  void* slots[1];
+};
+struct idr {
+  struct xarray idr_rt;
+};
+struct erofs_device_info {
+  struct file* file;
+};
+struct erofs_dev_context {
+  struct idr tree;
+  unsigned int extra_devices;
+};
+struct erofs_sb_info {
+  struct erofs_device_info dif0;
+  struct erofs_dev_context* devs;
 };
 
 #pragma clang attribute pop
