@@ -132,7 +132,7 @@ TreeCloner::~TreeCloner() {
 }
 
 Result<void> TreeCloner::build_clone() {
-  struct stat parent {};
+  struct stat parent{};
   const Path parent_path = destination_.parent_path();
   CAPFS_RETURN_IF_ERROR(check_system_call(stat(parent_path.c_str(), &parent), "stat", parent_path));
   return clone_entry(source_, temporary_path_, get_shard_id(parent.st_ino));

@@ -1,7 +1,9 @@
 #include "fuse/control.h"
 
 #include <fcntl.h>
+#include <sys/random.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,14 +22,37 @@ std::string quote_path(const std::filesystem::path& path) {
   return fmt::format("\"{}\"", escape_bytes(path.native()));
 }
 
-Result<int> send_ioctl(const FileDescriptor& file, const std::string& name, unsigned command,
-                       void* message) {
-  const int result = ioctl(file.get(), command, message);
+Result<int> convert_ioctl_result(int result, const std::string& name) {
   if (result >= 0) return result;
   if (errno == ENOTTY) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not on a capfs mount", name);
   }
   return make_system_error(errno, "ioctl on " + name);
+}
+
+Result<int> send_ioctl(const FileDescriptor& file, const std::string& name, unsigned command,
+                       void* message) {
+  return convert_ioctl_result(ioctl(file.get(), command, message), name);
+}
+
+// Sends a command that needs a token of kWriteTokenAttributeName. `set_token` puts it in `message`.
+Result<int> send_change(const FileDescriptor& directory, const std::string& name, unsigned command,
+                        void* message, const std::function<void(uint64_t)>& set_token) {
+  // A takeover or a restart of the daemon discards the token.
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt_count = 1;; ++attempt_count) {
+    uint64_t token = 0;
+    if (getrandom(&token, sizeof(token), 0) < 0) return make_system_error(errno, "getrandom");
+    if (fsetxattr(directory.get(), fuse::kWriteTokenAttributeName, &token, sizeof(token), 0) != 0 &&
+        errno != EOPNOTSUPP) {
+      return make_system_error(errno, "cannot change " + name);
+    }
+    set_token(token);
+    const int result = ioctl(directory.get(), command, message);
+    if (result >= 0 || errno != EROFS || attempt_count == kMaxAttemptCount) {
+      return convert_ioctl_result(result, name);
+    }
+  }
 }
 
 Result<int> send_command(const std::filesystem::path& path, int access_mode, unsigned command,
@@ -144,11 +169,13 @@ Result<DirectoryPolicy> get_directory_policy(const FileDescriptor& directory,
 
 Result<void> set_directory_policy(const FileDescriptor& directory,
                                   const std::filesystem::path& path, DirectoryPolicy policy) {
-  fuse::PolicyMessage message{
-      .is_write_once = fuse::kUnchangedPolicy,
-      .trash_retention_seconds = policy.trash_retention_seconds.value_or(fuse::kUnchangedPolicy)};
-  if (policy.is_write_once) message.is_write_once = *policy.is_write_once ? 1 : 0;
-  CAPFS_RETURN_IF_ERROR(send_ioctl(directory, quote_path(path), fuse::kSetPolicyCommand, &message));
+  fuse::PolicyChangeMessage message{
+      .policy = {.is_write_once = fuse::kUnchangedPolicy,
+                 .trash_retention_seconds =
+                     policy.trash_retention_seconds.value_or(fuse::kUnchangedPolicy)}};
+  if (policy.is_write_once) message.policy.is_write_once = *policy.is_write_once ? 1 : 0;
+  CAPFS_RETURN_IF_ERROR(send_change(directory, quote_path(path), fuse::kSetPolicyCommand, &message,
+                                    [&message](uint64_t token) { message.write_token = token; }));
   return {};
 }
 
@@ -168,11 +195,20 @@ Result<proto::TrashCommandResult> send_trash_command(const FileDescriptor& direc
                                                      const std::filesystem::path& path,
                                                      const proto::TrashCommand& command) {
   const std::string name = quote_path(path);
-  fuse::TrashMessage message{.size = static_cast<uint32_t>(command.ByteSizeLong())};
-  if (!command.SerializeToArray(message.data.data(), sizeof(message.data))) {
+  fuse::TrashMessage message{};
+  proto::TrashCommand sent_command = command;
+  const auto set_token = [&](uint64_t token) {
+    sent_command.set_write_token(token);
+    message.size = sent_command.SerializeAsString().copy(message.data.data(), message.data.size());
+  };
+  // Each token other than 0 has the same size.
+  set_token(1);
+  if (sent_command.ByteSizeLong() > message.data.size()) {
     return make_error(ErrorCode::kNameTooLong, "a name in {} is too long", name);
   }
-  CAPFS_RETURN_IF_ERROR(send_ioctl(directory, name, fuse::kTrashCommand, &message));
+  CAPFS_RETURN_IF_ERROR(command.has_restore() || command.has_purge()
+                            ? send_change(directory, name, fuse::kTrashCommand, &message, set_token)
+                            : send_ioctl(directory, name, fuse::kTrashCommand, &message));
   proto::TrashCommandResult result;
   if (message.size > message.data.size() ||
       !result.ParseFromArray(message.data.data(), static_cast<int>(message.size))) {

@@ -48,6 +48,17 @@ struct PolicyMessage {
   uint32_t trash_retention_seconds;
 };
 
+struct PolicyChangeMessage {
+  PolicyMessage policy;
+  uint64_t write_token;
+};
+
+// The kernel passes an ioctl() through a read-only mount, and does not tell the daemon of the
+// mount. So a command that changes a directory needs a token: a random uint64_t that its user has
+// sent as the value of this attribute, in a setxattr() of that directory. Nothing is stored, and
+// that call fails with EOPNOTSUPP. A command with an unknown or used token fails with EROFS.
+inline constexpr const char* kWriteTokenAttributeName = "system.capfs.write_token";
+
 // In: a serialized proto::TrashCommand. Out: a serialized proto::TrashCommandResult.
 struct TrashMessage {
   uint32_t size;
@@ -86,13 +97,15 @@ inline constexpr unsigned kReadMetricValueCommand = _IOWR(kControlType, 2, Metri
 inline constexpr unsigned kRecoverCommand = _IOWR(kControlType, 3, RecoverMessage);
 // As fsync(), which could not tell a capfs mount from another file system.
 inline constexpr unsigned kFlushCommand = _IO(kControlType, 4);
-// Client::flush_unsealed_file() for an entry of the descriptor's directory. Returns its result.
+// Client::flush_unsealed_file() for a readable entry of the descriptor's directory. Returns its
+// result.
 inline constexpr unsigned kFlushUnsealedCommand = _IOW(kControlType, 34, EntryNameMessage);
 // These two require a directory, and the second also its owner or CAP_FOWNER.
 inline constexpr unsigned kGetPolicyCommand = _IOR(kControlType, 32, PolicyMessage);
-inline constexpr unsigned kSetPolicyCommand = _IOW(kControlType, 33, PolicyMessage);
+inline constexpr unsigned kSetPolicyCommand = _IOW(kControlType, 33, PolicyChangeMessage);
 // Requires a directory. Lasts until the descriptor is closed, and has no effect if it is repeated.
 inline constexpr unsigned kSubscribeCommand = _IOW(kControlType, 48, SubscribeMessage);
+// Requires write and search permission.
 inline constexpr unsigned kSetPlacementCommand = _IOW(kControlType, 64, PlacementMessage);
 // Commits the buffered writes or creates, and returns Attributes::data_version.
 inline constexpr unsigned kGetDataVersionCommand = _IOR(kControlType, 65, uint64_t);

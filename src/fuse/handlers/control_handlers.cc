@@ -8,6 +8,7 @@
 #include "fuse/handlers/caller_rights.h"
 #include "protocol/quota.pb.h"
 #include "protocol/subscription.pb.h"
+#include "protocol/trash.pb.h"
 
 namespace capfs::fuse {
 namespace {
@@ -30,7 +31,41 @@ Result<void> exchange_message(Request& request, const std::string& input, Update
   return {};
 }
 
+// Returns nullopt if the command changes nothing by itself. One that does not parse fails later.
+std::optional<uint64_t> find_write_token(const TrashMessage& message) {
+  proto::TrashCommand command;
+  const auto size = static_cast<int>(std::min<size_t>(message.size, message.data.size()));
+  if (!command.ParseFromArray(message.data.data(), size)) return std::nullopt;
+  if (!command.has_restore() && !command.has_purge()) return std::nullopt;
+  return command.write_token();
+}
+
 }  // namespace
+
+HandlerTask ControlHandlers::add_write_token(Request* request, NodePointer node,
+                                             std::string value) {
+  write_tokens_.add_token(
+      {parse_message<uint64_t>(value), node->inode_id, request->get_header().uid});
+  request->reply_status(EOPNOTSUPP);
+  co_return {};
+}
+
+bool ControlHandlers::admit_change(Request& request, InodeId directory_id, uint64_t value) {
+  if (write_tokens_.consume_token({value, directory_id, request.get_header().uid})) return true;
+  request.reply_status(EROFS);
+  return false;
+}
+
+HandlerTask ControlHandlers::set_placement(Request* request, InodeId directory_id,
+                                           PlacementMessage message) const {
+  const CallerRights caller(context_.loop, context_.client, *request);
+  CAPFS_CO_RETURN_IF_ERROR(co_await caller.check_access(directory_id, W_OK | X_OK));
+  message.name.back() = '\0';
+  context_.client.set_placement_hint(directory_id, message.name.data(),
+                                     get_shard_id(message.inode_id));
+  request->reply(fuse_reply_ioctl, 0, nullptr, 0);
+  co_return {};
+}
 
 HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, FileHandle handle,
                                          unsigned command, std::string input) {
@@ -47,7 +82,9 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
   }
   if (command == kGetPolicyCommand) co_return co_await get_policy(request, node->inode_id);
   if (command == kSetPolicyCommand) {
-    co_return co_await set_policy(request, node->inode_id, parse_message<PolicyMessage>(input));
+    const auto message = parse_message<PolicyChangeMessage>(input);
+    if (!admit_change(*request, node->inode_id, message.write_token)) co_return {};
+    co_return co_await set_policy(request, node->inode_id, message.policy);
   }
   if (command == kSubscribeCommand && !node->is_regular_file()) {
     co_return co_await subscribe(request, node->inode_id, handle,
@@ -58,16 +95,14 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
                                            parse_message<EntryNameMessage>(input));
   }
   if (command == kTrashCommand && !node->is_regular_file()) {
-    co_return co_await trash_.run_command(request, node->inode_id, handle,
-                                          parse_message<TrashMessage>(input));
+    const auto message = parse_message<TrashMessage>(input);
+    const std::optional<uint64_t> token = find_write_token(message);
+    if (token && !admit_change(*request, node->inode_id, *token)) co_return {};
+    co_return co_await trash_.run_command(request, node->inode_id, handle, message);
   }
   if (command == kSetPlacementCommand) {
-    auto message = parse_message<PlacementMessage>(input);
-    message.name.back() = '\0';
-    context_.client.set_placement_hint(node->inode_id, message.name.data(),
-                                       get_shard_id(message.inode_id));
-    request->reply(fuse_reply_ioctl, 0, nullptr, 0);
-    co_return {};
+    co_return co_await set_placement(request, node->inode_id,
+                                     parse_message<PlacementMessage>(input));
   }
   if (command == kGetQuotasCommand) co_return co_await get_quotas(request, node->inode_id);
   if (command == kGetDataVersionCommand) co_return co_await get_data_version(request, node, handle);
@@ -89,10 +124,13 @@ HandlerTask ControlHandlers::run_command(Request* request, NodePointer node, Fil
 HandlerTask ControlHandlers::flush_unsealed_file(Request* request, InodeId directory_id,
                                                  EntryNameMessage message) const {
   message.name.back() = '\0';
+  const CallerRights caller(context_.loop, context_.client, *request);
+  CAPFS_CO_RETURN_IF_ERROR(co_await caller.check_access(directory_id, X_OK));
   const Result<EntryResult> entry =
       co_await context_.client.look_up(directory_id, message.name.data());
   bool is_flushed = false;
   if (entry && entry->attributes && S_ISREG(entry->attributes->mode())) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await caller.check_access(*entry->attributes, R_OK));
     CAPFS_CO_ASSIGN_OR_RETURN(
         is_flushed, co_await context_.client.flush_unsealed_file(entry->attributes->inode_id()));
   }
@@ -175,12 +213,13 @@ HandlerTask ControlHandlers::set_policy(Request* request, InodeId inode_id,
 HandlerTask ControlHandlers::subscribe(Request* request, InodeId directory_id, uint64_t handle,
                                        SubscribeMessage message) {
   if (!subscriptions_.contains(handle)) {
-    const bool is_root = request->get_header().uid == 0;
     const CallerRights caller(context_.loop, context_.client, *request);
+    const proto::Remover user = co_await caller.read_remover();
     const proto::Subscriber subscriber = co_await caller.read_subscriber();
     const std::string name(message.name.begin(), std::ranges::find(message.name, '\0'));
     InodeId inode_id = directory_id;
     if (!name.empty()) {
+      CAPFS_CO_RETURN_IF_ERROR(co_await caller.check_access(directory_id, X_OK));
       CAPFS_CO_ASSIGN_OR_RETURN(const EntryResult entry,
                                 co_await context_.client.look_up(directory_id, name));
       if (!entry.attributes || !S_ISREG(entry.attributes->mode()))
@@ -190,8 +229,8 @@ HandlerTask ControlHandlers::subscribe(Request* request, InodeId directory_id, u
     // The handle of a killed caller may already be released.
     if (request->is_answered()) co_return {};
     CAPFS_CO_ASSIGN_OR_RETURN(
-        auto subscription,
-        context_.client.subscribe(inode_id, name.empty(), is_root ? nullptr : &subscriber));
+        auto subscription, context_.client.subscribe(inode_id, name.empty(),
+                                                     user.is_privileged() ? nullptr : &subscriber));
     subscriptions_.emplace(handle, std::move(subscription));
   }
   request->reply(fuse_reply_ioctl, 0, nullptr, 0);

@@ -6,6 +6,7 @@
 #include "fuse/control_messages.h"
 #include "fuse/handlers/handle_handlers.h"
 #include "fuse/handlers/trash_handlers.h"
+#include "fuse/handlers/write_tokens.h"
 
 namespace capfs::fuse {
 
@@ -17,6 +18,8 @@ class ControlHandlers {
 
   HandlerTask run_command(Request* request, NodePointer node, FileHandle handle, unsigned command,
                           std::string input);
+  // Answers the setxattr() of kWriteTokenAttributeName.
+  HandlerTask add_write_token(Request* request, NodePointer node, std::string value);
   // Answers syncfs() and sync().
   HandlerTask sync_file_system(Request* request, NodePointer node);
   void release_directory(uint64_t handle) {
@@ -25,6 +28,9 @@ class ControlHandlers {
   }
 
  private:
+  // Answers `request` and returns false unless `value` is a valid token.
+  bool admit_change(Request& request, InodeId directory_id, uint64_t value);
+  HandlerTask set_placement(Request* request, InodeId directory_id, PlacementMessage message) const;
   HandlerTask subscribe(Request* request, InodeId directory_id, uint64_t handle,
                         SubscribeMessage message);
   HandlerTask get_policy(Request* request, InodeId inode_id) const;
@@ -42,6 +48,7 @@ class ControlHandlers {
   const MountContext context_;
   HandleHandlers& handles_;
   TrashHandlers& trash_;
+  WriteTokens write_tokens_;
   std::map<uint64_t, std::shared_ptr<void>> subscriptions_;  // By directory handle.
   uint64_t last_snapshot_id_ = 0;
   std::map<uint64_t, std::string> snapshots_;  // Those that are partly read.

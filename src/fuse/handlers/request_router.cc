@@ -336,6 +336,10 @@ struct RequestRouter::Callbacks {
     };
     operations.setxattr = [](fuse_req_t handle, fuse_ino_t, const char* name, const char* value,
                              size_t size, int flags) {
+      if (std::string_view(name) == kWriteTokenAttributeName) {
+        submit(handle, kOnFatalSignal, &ControlHandlers::add_write_token, std::string(value, size));
+        return;
+      }
       submit(handle, kOnFatalSignal, &Handlers::set_value, name, std::string(value, size), flags);
     };
     operations.removexattr = [](fuse_req_t handle, fuse_ino_t, const char* name) {
