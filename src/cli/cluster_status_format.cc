@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "cli/cluster_status.h"
 #include "cli/inspection/descriptions.h"
+#include "protocol/trash.h"
 
 namespace capfs {
 namespace {
@@ -212,6 +213,17 @@ void add_data_problems(const proto::GetDataStatusResponse& data,
   }
 }
 
+bool is_short_of_space(const proto::GetDataStatusResponse& data) {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+  for (const DataServerStatus& server : data.servers()) {
+    if (server.is_full()) return true;
+    total_bytes += server.total_bytes();
+    available_bytes += server.available_bytes();
+  }
+  return count_missing_bytes(total_bytes, available_bytes) > 0;
+}
+
 bool is_collection_paused(const std::vector<ShardStatus>& shards) {
   return std::ranges::any_of(shards, [](const ShardStatus& shard) {
     return shard.statistics && shard.statistics->is_collection_paused();
@@ -221,11 +233,13 @@ bool is_collection_paused(const std::vector<ShardStatus>& shards) {
 struct MetadataSummary {
   std::vector<ShardId> unanswered_shard_ids;
   std::vector<ShardId> overloaded_shard_ids;
-  // The next four are sums over the shards that answered.
+  // The next six are sums over the shards that answered.
   uint64_t inode_count = 0;
   uint64_t allocated_bytes = 0;
   uint64_t waiting_request_count = 0;
   uint64_t incomplete_file_count = 0;
+  uint64_t trash_entry_count = 0;
+  uint64_t trash_bytes = 0;
   // Of the weakest shard. Unset if one is unavailable.
   std::optional<size_t> tolerated_failure_count = SIZE_MAX;
 };
@@ -245,6 +259,8 @@ MetadataSummary summarize_metadata(const std::vector<ShardStatus>& shards) {
     summary.allocated_bytes += shard.statistics->allocated_bytes();
     summary.waiting_request_count += shard.statistics->waiting_request_count();
     summary.incomplete_file_count += shard.statistics->incomplete_file_count();
+    summary.trash_entry_count += shard.statistics->trash_entry_count();
+    summary.trash_bytes += shard.statistics->trash_bytes();
   }
   return summary;
 }
@@ -439,6 +455,12 @@ std::string ClusterStatus::format_text(bool is_verbose) const {
         "Incomplete files: {}{}. They lost buffered writes; replace them or run `capfs recover`.\n",
         metadata.unanswered_shard_ids.empty() ? "" : "at least ", metadata.incomplete_file_count);
   }
+  if (metadata.trash_entry_count > 0 && data && is_short_of_space(*data)) {
+    text += fmt::format(
+        "Space is short, and the trash has about {} in {}; run `capfs trash purge PATH`, or add "
+        "data servers.\n",
+        format_bytes(metadata.trash_bytes), format_count(metadata.trash_entry_count, "removal"));
+  }
   for (const UnsavedFile& file : unsaved_files) {
     text += fmt::format(
         "{} ({}) has writes of {} that wait for space; remove or truncate it, or see `capfs "
@@ -466,6 +488,8 @@ std::string ClusterStatus::format_json() const {
             {"problems", problems},
             {"unanswered_shard_ids", metadata.unanswered_shard_ids},
             {"incomplete_file_count", convert_total(metadata.incomplete_file_count)},
+            {"trash_entry_count", convert_total(metadata.trash_entry_count)},
+            {"trash_bytes", convert_total(metadata.trash_bytes)},
             {"is_collection_paused", is_collection_paused(shards)},
             {"unsaved_files", Json::array()},
             {"metadata",

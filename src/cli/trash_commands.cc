@@ -27,7 +27,7 @@ struct TrashOptions {
   bool is_json = false;
   std::string id;
   std::string restored_name;
-  Duration window = std::chrono::hours(1);
+  std::optional<Duration> window;
 };
 
 // Some trash entries of one directory.
@@ -176,11 +176,18 @@ proto::TrashCommand::Restore make_restore(const proto::DirectoryEntry& entry,
   return restore;
 }
 
-uint64_t subtract_window(uint64_t time_ns, const TrashOptions& options) {
-  return time_ns - std::min<uint64_t>(time_ns, options.window.count());
+// Returns a command without entries.
+proto::TrashCommand::Restores make_restores(uint64_t last_removal_ns, const TrashOptions& options) {
+  const Duration window = options.window.value_or(std::chrono::hours(1));
+  proto::TrashCommand::Restores restores;
+  restores.set_earliest_removal_ns(last_removal_ns -
+                                   std::min<uint64_t>(last_removal_ns, window.count()));
+  restores.set_includes_other_processes(options.window.has_value());
+  return restores;
 }
 
-Result<uint64_t> restore_version(const Selection& selection, const TrashOptions& options) {
+Result<void> restore_version(const Selection& selection, const TrashOptions& options,
+                             proto::TrashCommandResult& totals) {
   const EntryGroup& versions = selection.versions;
   const auto entry = std::find_if(
       versions.entries.rbegin(), versions.entries.rend(),
@@ -200,13 +207,18 @@ Result<uint64_t> restore_version(const Selection& selection, const TrashOptions&
                       quote_path(versions.directory_path / name));
   }
   CAPFS_ASSIGN_OR_RETURN(const auto parent, TrashDirectory::open(versions.directory_path));
-  return parent.restore_entries({make_restore(*entry, name)},
-                                subtract_window(get_removal_time_ns(entry->name()), options));
+  proto::TrashCommand::Restores restores =
+      make_restores(get_removal_time_ns(entry->name()), options);
+  *restores.add_entries() = make_restore(*entry, name);
+  return parent.restore_entries(restores, totals);
 }
 
-// Restores the newest version of each absent name.
-Result<uint64_t> restore_descendants(const Selection& selection, const TrashOptions& options) {
+// Restores the newest version of each absent name, by default only of those that the last removing
+// process took.
+Result<void> restore_descendants(const Selection& selection, const TrashOptions& options,
+                                 proto::TrashCommandResult& totals) {
   uint64_t last_removal_ns = 0;
+  uint64_t last_process_key = 0;
   std::vector<EntryGroup> groups;
   for (const EntryGroup& group : selection.descendants) {
     Entries& newest_entries = groups.emplace_back(group.directory_path).entries;
@@ -216,24 +228,26 @@ Result<uint64_t> restore_descendants(const Selection& selection, const TrashOpti
           entry->trash().state() != TrashRecord::PURGING &&
           is_absent(get_original_path(group, *entry))) {
         newest_entries.push_back(*entry);
-        last_removal_ns = std::max(last_removal_ns, get_removal_time_ns(entry->name()));
+        if (get_removal_time_ns(entry->name()) < last_removal_ns) continue;
+        last_removal_ns = get_removal_time_ns(entry->name());
+        last_process_key = entry->trash().process_key();
       }
     }
   }
-  const uint64_t earliest_removal_ns = subtract_window(last_removal_ns, options);
-  uint64_t restored_count = 0;
   for (const EntryGroup& group : groups) {
-    std::vector<proto::TrashCommand::Restore> restores;
+    proto::TrashCommand::Restores restores = make_restores(last_removal_ns, options);
     for (const proto::DirectoryEntry& entry : group.entries) {
-      if (get_removal_time_ns(entry.name()) < earliest_removal_ns) continue;
-      restores.push_back(make_restore(entry, get_original_name(entry.name())));
+      if (get_removal_time_ns(entry.name()) < restores.earliest_removal_ns()) continue;
+      if (restores.includes_other_processes() || entry.trash().process_key() == last_process_key) {
+        *restores.add_entries() = make_restore(entry, get_original_name(entry.name()));
+      } else {
+        totals.set_skipped_count(totals.skipped_count() + 1);
+      }
     }
     CAPFS_ASSIGN_OR_RETURN(const auto directory, TrashDirectory::open(group.directory_path));
-    CAPFS_ASSIGN_OR_RETURN(const uint64_t count,
-                           directory.restore_entries(restores, earliest_removal_ns));
-    restored_count += count;
+    CAPFS_RETURN_IF_ERROR(directory.restore_entries(restores, totals));
   }
-  if (restored_count > 0) return restored_count;
+  if (totals.restored_count() > 0) return {};
   return make_error(ErrorCode::kNotFound, "the trash has no absent name below {}",
                     quote_path(selection.path));
 }
@@ -243,10 +257,16 @@ Result<void> run_restore(const TrashOptions& options) {
   CAPFS_RETURN_IF_ERROR(check_selection(selection));
   const bool restores_descendants =
       !selection.descendants.empty() && options.id.empty() && options.restored_name.empty();
-  CAPFS_ASSIGN_OR_RETURN(const uint64_t restored_count,
-                         restores_descendants ? restore_descendants(selection, options)
-                                              : restore_version(selection, options));
-  fmt::print(stderr, "Restored {} trash entries.\n", restored_count);
+  proto::TrashCommandResult totals;
+  CAPFS_RETURN_IF_ERROR(restores_descendants ? restore_descendants(selection, options, totals)
+                                             : restore_version(selection, options, totals));
+  fmt::print(stderr, "Restored {} trash entries.\n", totals.restored_count());
+  if (totals.skipped_count() > 0) {
+    fmt::print(stderr,
+               "Entries that other processes had removed stay in the trash: {}. To restore them "
+               "too, repeat the command with --within 1h.\n",
+               totals.skipped_count());
+  }
   return {};
 }
 
@@ -315,7 +335,7 @@ void add_trash_commands(Command parent) {
   TrashOptions& options = add_path_option(restore, run_restore, help);
   restore.add_text({"--id", "The version to restore, from `trash list`"}, options.id);
   restore.add_text({"--as", "Another name in the same directory"}, options.restored_name);
-  restore.add_duration({"--within", "Undo the single removals of this period before the last one"},
+  restore.add_duration({"--within", "Undo all processes' removals of this period before the last"},
                        options.window);
 
   add_path_option(trash.add_subcommand("purge", "Delete the trash entries at and below a path"),

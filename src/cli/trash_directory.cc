@@ -58,16 +58,16 @@ Result<std::vector<proto::DirectoryEntry>> TrashDirectory::list_entries(
   }
 }
 
-Result<uint64_t> TrashDirectory::restore_entries(
-    const std::vector<proto::TrashCommand::Restore>& restores, uint64_t earliest_removal_ns) const {
-  uint64_t restored_count = 0;
-  for (size_t index = 0; index < restores.size();) {
+Result<void> TrashDirectory::restore_entries(const proto::TrashCommand::Restores& restores,
+                                             proto::TrashCommandResult& totals) const {
+  const auto entry_count = static_cast<size_t>(restores.entries_size());
+  for (size_t index = 0; index < entry_count;) {
     CAPFS_RETURN_IF_ERROR(check_write_access());
     proto::TrashCommand command;
-    command.mutable_restore()->set_earliest_removal_ns(earliest_removal_ns);
-    for (const size_t end = std::min(index + kMaxCommandEntryCount, restores.size());
-         index < end;) {
-      *command.mutable_restore()->add_entries() = restores[index++];
+    command.mutable_restore()->set_earliest_removal_ns(restores.earliest_removal_ns());
+    command.mutable_restore()->set_includes_other_processes(restores.includes_other_processes());
+    for (const size_t end = std::min(index + kMaxCommandEntryCount, entry_count); index < end;) {
+      *command.mutable_restore()->add_entries() = restores.entries(static_cast<int>(index++));
     }
     const auto result = send_trash_command(descriptor_, path_, command);
     if (has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kAlreadyExists)) {
@@ -76,9 +76,10 @@ Result<uint64_t> TrashDirectory::restore_entries(
                         escape_bytes(path_.native()));
     }
     CAPFS_RETURN_IF_ERROR(result);
-    restored_count += result->restored_count();
+    totals.set_restored_count(totals.restored_count() + result->restored_count());
+    totals.set_skipped_count(totals.skipped_count() + result->skipped_count());
   }
-  return restored_count;
+  return {};
 }
 
 Result<void> TrashDirectory::expire_entries(

@@ -25,9 +25,9 @@ class TrashDirectory {
   // newest is the last.
   Result<std::vector<proto::DirectoryEntry>> list_entries(
       const std::optional<std::string>& name) const;
-  // Returns the number of restored entries, with those in emptied directories.
-  Result<uint64_t> restore_entries(const std::vector<proto::TrashCommand::Restore>& restores,
-                                   uint64_t earliest_removal_ns) const;
+  // Adds to the counts of `totals`, which include the entries in emptied directories.
+  Result<void> restore_entries(const proto::TrashCommand::Restores& restores,
+                               proto::TrashCommandResult& totals) const;
   // Makes the servers purge the entries soon.
   Result<void> expire_entries(const std::vector<proto::DirectoryEntry>& entries) const;
 

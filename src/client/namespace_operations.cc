@@ -491,11 +491,27 @@ Task<Result<void>> NamespaceOperations::rename(proto::RenameOperation operation)
 
 Task<Result<DirectoryPage>> NamespaceOperations::read_trash(InodeId directory_id,
                                                             std::string after_name) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer directory, inodes_.get_inode(directory_id));
   proto::ReadDirectoryRequest request;
-  request.set_inode_id(directory_id);
   request.set_after_name(std::move(after_name));
   request.set_lists_trash(true);
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto response,
+                            co_await query_directory(directory_id, std::move(request)));
+  co_return DirectoryPage{{response.entries().begin(), response.entries().end()},
+                          response.is_last_page()};
+}
+
+Task<Result<proto::DirectoryPolicy>> NamespaceOperations::read_policy(InodeId directory_id) {
+  proto::ReadDirectoryRequest request;
+  request.set_reads_attributes(true);
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto response,
+                            co_await query_directory(directory_id, std::move(request)));
+  co_return response.attributes().policy();
+}
+
+Task<Result<proto::ReadDirectoryResponse>> NamespaceOperations::query_directory(
+    InodeId directory_id, proto::ReadDirectoryRequest request) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer directory, inodes_.get_inode(directory_id));
+  request.set_inode_id(directory_id);
   while (true) {
     // The query needs a pin, as in read_page().
     if (directory->held_bits == 0) {
@@ -505,11 +521,8 @@ Task<Result<DirectoryPage>> NamespaceOperations::read_trash(InodeId directory_id
       CAPFS_CO_RETURN_IF_ERROR(reply);
     }
     CAPFS_CO_RETURN_IF_ERROR(co_await directory->session.wait_for_lease());
-    const auto response = co_await directory->session.query<proto::ReadDirectoryResponse>(request);
-    if (has_error(response, ErrorCode::kSessionFenced)) continue;
-    CAPFS_CO_RETURN_IF_ERROR(response);
-    co_return DirectoryPage{{response->entries().begin(), response->entries().end()},
-                            response->is_last_page()};
+    auto response = co_await directory->session.query<proto::ReadDirectoryResponse>(request);
+    if (!has_error(response, ErrorCode::kSessionFenced)) co_return response;
   }
 }
 

@@ -114,6 +114,7 @@ Task<Result<proto::TrashCommandResult>> TrashManager::restore_entries(
     proto::TrashCommand::Restores restores) {
   CAPFS_CO_RETURN_IF_ERROR(co_await check_write_access());
   earliest_removal_ns_ = restores.earliest_removal_ns();
+  includes_other_processes_ = restores.includes_other_processes();
   TaskGroup group(loop_, slots_);
   for (const proto::TrashCommand::Restore& restore : restores.entries()) {
     if (!co_await group.add_task(restore_named_entry(restore))) break;
@@ -121,6 +122,7 @@ Task<Result<proto::TrashCommandResult>> TrashManager::restore_entries(
   CAPFS_CO_RETURN_IF_ERROR(co_await group.wait_for_tasks());
   proto::TrashCommandResult result;
   result.set_restored_count(restored_count_);
+  result.set_skipped_count(skipped_count_);
   co_return result;
 }
 
@@ -177,6 +179,11 @@ Task<Result<void>> TrashManager::restore_children(proto::DirectoryEntry director
       if (is_superseded || record.was_replaced() || removal_ns < earliest_removal_ns_ ||
           record.state() == proto::TrashRecord::PURGING ||
           (!is_visible(entry) && record.remover().uid() != directory.trash().remover().uid())) {
+        continue;
+      }
+      // A program that removes its journal or lock file relies on its absence.
+      if (!includes_other_processes_ && record.process_key() != directory.trash().process_key()) {
+        ++skipped_count_;
         continue;
       }
       if (removal_ns < first_removal_ns) {

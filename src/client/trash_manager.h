@@ -34,7 +34,7 @@ class TrashManager {
                                    std::string name);
   // Skips an entry whose name is in use.
   Task<Result<void>> restore_child(InodeId parent_id, proto::DirectoryEntry entry);
-  // Restores what the remover of the trash entry `directory` took from it before.
+  // Restores what the process that removed the trash entry `directory` took from it before.
   Task<Result<void>> restore_children(proto::DirectoryEntry directory);
   Task<Result<void>> expire_entry(std::string trash_name);
 
@@ -44,7 +44,9 @@ class TrashManager {
   const InodeId directory_id_;
   Semaphore slots_;
   uint64_t earliest_removal_ns_ = 0;
+  bool includes_other_processes_ = false;
   uint64_t restored_count_ = 0;
+  uint64_t skipped_count_ = 0;
 };
 
 }  // namespace capfs

@@ -22,6 +22,23 @@ uint64_t get_removal_time_ns(std::string_view trash_name) {
   return time_ns;
 }
 
+uint64_t get_due_time_ns(const proto::DirectoryEntry& entry) {
+  // Most files of a removed tree are committed by then.
+  constexpr Duration kSurveyDelay = 2s;
+  const proto::TrashRecord& record = entry.trash();
+  if (!record.is_provisional() && record.survey_state() != proto::TrashRecord::SURVEY_PENDING) {
+    return record.expiry_ns();
+  }
+  const uint64_t delay_ns = record.is_provisional() ? 0 : kSurveyDelay.count();
+  return std::min(record.expiry_ns(), get_removal_time_ns(entry.name()) + delay_ns);
+}
+
+uint64_t count_missing_bytes(uint64_t total_bytes, uint64_t available_bytes) {
+  constexpr uint64_t kMinAvailablePercent = 5;
+  const uint64_t min_bytes = total_bytes / 100 * kMinAvailablePercent;
+  return min_bytes - std::min(min_bytes, available_bytes);
+}
+
 Result<void> check_directory_access(const proto::Remover& user, const proto::Attributes& directory,
                                     uint32_t access_mode) {
   uint32_t permissions = directory.mode();

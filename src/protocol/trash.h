@@ -27,9 +27,21 @@ std::string make_trash_name(std::string_view name, uint64_t removal_time_ns);
 std::string_view get_original_name(std::string_view trash_name);
 uint64_t get_removal_time_ns(std::string_view trash_name);
 
+// The time at which the leader next handles a trash entry: its review, or else its expiry.
+uint64_t get_due_time_ns(const proto::DirectoryEntry& entry);
+
+// Returns the bytes by which `available_bytes` is below 5% of `total_bytes`.
+uint64_t count_missing_bytes(uint64_t total_bytes, uint64_t available_bytes);
+
 // As st_nlink.
 inline uint32_t count_visible_links(const proto::Attributes& inode) {
   return inode.link_count() - inode.trashed_link_count();
+}
+
+// The part of the trash's size that is not in TrashRecord::tree_bytes.
+inline uint64_t count_trashed_bytes(const proto::Attributes& inode) {
+  const bool is_in_trash = inode.link_count() > 0 && count_visible_links(inode) == 0;
+  return inode.counts_in_trash_size() && is_in_trash ? inode.allocated_bytes() : 0;
 }
 
 // True if a link was deleted or moved to the trash.

@@ -250,13 +250,107 @@ TEST_F(TrashTest, DirectoryWithoutPolicyKeepsItsTrashAfterRmdir) {
   EXPECT_EQ(list_names("/1/tree/a/b"), Names{"file"});
 }
 
-TEST_F(TrashTest, TrashGoesFirstWhenTheServersAreFull) {
+TEST_F(TrashTest, RemovedAncestorStaysForTheRetentionsBelowIt) {
+  for (const bool is_nested_entry : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_nested_entry={}", is_nested_entry));
+    start_trash_cluster(/*seed=*/1);
+    set_retention("/1", 1);
+    add_tree();
+    set_retention("/1/tree/a/b", 40);
+    if (is_nested_entry) {
+      remove_path("/1/tree/a/b/file");
+      set_retention("/1/tree/a/b", 0);
+    }
+    ASSERT_OK(get_writer().run(remove_tree(get_writer(), "/1/tree")));
+    get_world().advance_time(30s);
+    EXPECT_EQ(count_linked_inodes(), 7);
+    wait_for_empty_trash("/1");
+    EXPECT_EQ(count_linked_inodes(), 0);
+  }
+}
+
+TEST_F(TrashTest, RemovalThatOvertakesTheScanIsKeptOnlyBelowTheRetention) {
   add_tree();
-  save_file(get_writer(), "/1/tree/large", generate_bytes(2 * kMiB));
+  std::string path = "/1/tree";
+  for (ShardId level = 0; level < 40; ++level) add_directory(path += "/d", level % kShardCount);
+  add_file(path + "/file", 3);
+  add_file("/3/outside", 3);
+  proto::RemoveOperation removal;
+  removal.set_parent_id(get_inode_id(path));
+  removal.set_name("file");
+  set_retention("/2", 3600);
+  ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/tree", "/2/tree")));
+  ASSERT_OK(get_writer().run(get_writer().get_client().remove(removal)));
+  remove_path("/3/outside");
+  path[1] = '2';
+  ASSERT_TRUE(list_trash(path).at(0).trash().is_provisional());
+
+  get_world().advance_time(10s);
+  EXPECT_TRUE(list_trash("/3").empty());
+  const proto::DirectoryEntry entry = list_trash(path).at(0);
+  EXPECT_EQ(Duration(entry.trash().expiry_ns() - get_removal_time_ns(entry.name())), 3600s);
+  check_shards();
+  for (const files::FileState* state : find_idle_states()) {
+    EXPECT_EQ(state->get_namespace().get_totals().pending_retention_seconds(), 0);
+  }
+}
+
+TEST_F(TrashTest, DirectoryThatIsCreatedDuringAMoveInheritsTheRetention) {
+  for (int seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    start_trash_cluster(seed);
+    add_tree();
+    set_retention("/2", 3600);
+    Task<Result<void>> creation = make_directory(get_reader(), "/1/tree/a/new", 0);
+    const auto move = get_writer().start(rename_path(get_writer(), "/1/tree", "/2/tree"));
+    get_world().advance_time(seed * 4ms);
+    ASSERT_OK(get_reader().run(std::move(creation)));
+    ASSERT_TRUE(get_world().run_until_complete(move, 60s));
+    get_world().advance_time(2s);
+    add_file("/2/tree/a/new/file", 0);
+    remove_path("/2/tree/a/new/file");
+    EXPECT_FALSE(list_trash("/2/tree/a/new").at(0).trash().is_provisional());
+  }
+}
+
+TEST_F(TrashTest, RestoredTreeInheritsTheRetention) {
+  add_tree();
   ASSERT_OK(get_writer().run(remove_tree(get_writer(), "/1/tree")));
-  set_data_disk_conditions({.capacity_bytes = 0});
-  wait_for_empty_trash("/1");
-  EXPECT_EQ(count_linked_inodes(), 0);
+  set_retention("/1", 3600);
+  ASSERT_OK(get_writer().run(restore_entry(get_writer(), "/1")));
+  remove_path("/1/tree/a/b/file");
+  get_world().advance_time(10s);
+  EXPECT_EQ(list_trash("/1/tree/a/b").size(), 1);
+  check_shards();
+}
+
+TEST_F(TrashTest, ShortageOfAMinutePurgesOnlyTheOldestEntriesWithoutARetention) {
+  set_retention("/3", 3600);
+  // The oldest first. The purge of the second one would free nothing.
+  const Names paths{"/3/tree", "/1/linked", "/2/oldest", "/1/newer", "/2/newest"};
+  for (const std::string& path : paths) {
+    add_directory(path, 0);
+    save_file(get_writer(), path + "/file", generate_bytes(2 * kMiB));
+    if (path == "/1/linked") {
+      ASSERT_OK(get_writer().run(link_path(get_writer(), path + "/file", "/link")));
+    }
+    ASSERT_OK(get_writer().run(remove_tree(get_writer(), path)));
+  }
+  const auto count_entries = [this] {
+    return std::vector{list_trash("/1").size(), list_trash("/2").size(), list_trash("/3").size()};
+  };
+  // Nothing is available, so about 0.5 MiB are missing.
+  set_data_disk_conditions({.capacity_bytes = 10 * kMiB});
+  get_world().advance_time(59s);
+  EXPECT_EQ(count_entries(), (std::vector<size_t>{2, 2, 1}));
+  get_world().advance_time(20s);
+  EXPECT_EQ(count_entries(), (std::vector<size_t>{2, 1, 1}));
+  EXPECT_EQ(get_original_name(list_trash("/2").at(0).name()), "newest");
+
+  set_data_disk_conditions({.capacity_bytes = kMiB});
+  get_world().advance_time(300s);
+  EXPECT_EQ(count_entries(), (std::vector<size_t>{1, 0, 1}));
+  check_shards();
 }
 
 TEST_F(TrashTest, TreeWithAProtectedEntryStaysIntact) {

@@ -1,6 +1,7 @@
 #include "fuse/handlers/trash_handlers.h"
 
 #include "client/trash_manager.h"
+#include "fuse/caller/process_key.h"
 #include "fuse/handlers/caller_rights.h"
 
 namespace capfs::fuse {
@@ -39,6 +40,8 @@ HandlerTask TrashHandlers::run_command(Request* request, InodeId directory_id, u
 Task<> TrashHandlers::apply_announcement(const Request* request,
                                          proto::RemoveOperation* operation) const {
   const fuse_in_header& header = request->get_header();
+  operation->set_process_key(co_await run_offloaded(context_.loop, WorkKind::kCompute,
+                                                    std::bind_front(read_process_key, header.pid)));
   const auto is_match = [&](const AnnouncementRecord& announcement) {
     return announcement.thread_id == header.pid && announcement.uid == header.uid &&
            announcement.directory_id == operation->parent_id() &&

@@ -13,7 +13,7 @@ class TrashHandlers {
 
   HandlerTask run_command(Request* request, InodeId directory_id, uint64_t handle,
                           TrashMessage message);
-  // Makes `operation` use the trash if the caller of `request` has announced it.
+  // Names the caller's process in `operation`, and makes it use the trash if that has announced it.
   Task<> apply_announcement(const Request* request, proto::RemoveOperation* operation) const;
   void release_directory(uint64_t handle) { announcements_.erase_record(handle); }
 

@@ -22,6 +22,7 @@ class ChunkHolds {
   bool renew_hold(uint64_t hold_id, TimePoint deadline);
   void end_hold(uint64_t hold_id);
   void end_expired_holds(TimePoint now);
+  bool has_holds() const { return !holds_.empty(); }
 
   // Call with each key that is written to, or erased from, the shard's store.
   void record_insertion(std::string_view key);

@@ -26,6 +26,7 @@ proto::DataServerStatus make_server_status(const proto::DataServerEntry& server,
                                  : proto::DataServerStatus::STATE_RECOVERING);
   status.set_total_bytes(response->total_bytes());
   status.set_available_bytes(response->available_bytes());
+  status.set_retained_garbage_bytes(response->retained_garbage_bytes());
   status.set_chunk_count(response->chunk_count());
   status.set_stored_bytes(response->stored_bytes());
   status.set_is_full(response->is_full());
@@ -160,10 +161,8 @@ Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses respon
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   uint32_t up_count = 0;
-  uint32_t writable_count = 0;
   for (const proto::HeartbeatResponse* response : responses) {
     if (response == nullptr) continue;
-    if (!response->is_full()) ++writable_count;
     total_bytes += response->total_bytes();
     available_bytes += response->available_bytes();
     ++up_count;
@@ -172,7 +171,6 @@ Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses respon
   proto::GetDataSpaceResponse space;
   space.set_total_bytes(total_bytes / std::min(replica_count, up_count));
   space.set_available_bytes(available_bytes / std::min(replica_count, up_count));
-  space.set_is_full(writable_count < std::min(replica_count, up_count));
   return space;
 }
 

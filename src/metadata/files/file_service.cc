@@ -67,6 +67,9 @@ class FileService : public ReplicatedService {
     register_call(kServerRoles, this, &FileService::serve_release);
     register_call(kServerRoles, this, &FileService::serve_attempt);
     register_call(kServerRoles, this, &FileService::serve_purge);
+    register_call(kServerRoles, this, &FileService::serve_purge_candidates);
+    register_call(kServerRoles, this, &FileService::serve_early_purge);
+    register_call(kServerRoles, this, &FileService::serve_retention_scans);
     register_call({Role::kAdministrator}, &administration_, &ShardAdministration::list_sessions);
     register_call({Role::kAdministrator}, &administration_, &ShardAdministration::evict_session);
     register_call({Role::kAdministrator}, &administration_, &ShardAdministration::administer_shard);
@@ -283,6 +286,24 @@ class FileService : public ReplicatedService {
     co_return co_await trash_purger_->get_eraser().serve_directory(std::move(request));
   }
 
+  Task<Result<proto::ListEarlyPurgesResponse>> serve_purge_candidates(
+      RequestContext /*caller*/, proto::ListEarlyPurgesRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return co_await trash_purger_->serve_candidates(std::move(request));
+  }
+
+  Task<Result<proto::PurgeEarlyResponse>> serve_early_purge(RequestContext /*caller*/,
+                                                            proto::PurgeEarlyRequest request) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return co_await trash_purger_->serve_early_purge(std::move(request));
+  }
+
+  Task<Result<proto::CheckRetentionScansResponse>> serve_retention_scans(
+      RequestContext /*caller*/, proto::CheckRetentionScansRequest /*request*/) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return co_await check_retention_scans(&state_, &participant_);
+  }
+
   // `query` takes the namespace, and owns what else it uses.
   template <typename Response, typename Query>
   Task<Result<Response>> query_namespace_snapshot(Query query) {
@@ -362,6 +383,7 @@ class FileService : public ReplicatedService {
       RequestContext /*caller*/, proto::GetShardStatisticsRequest /*request*/) {
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
     proto::GetShardStatisticsResponse statistics = get_statistics(state_);
+    statistics.set_has_chunk_hold(store_.get_holds().has_holds());
     statistics.set_is_overloaded(leader_.is_overloaded());
     statistics.set_lacks_creation_token(co_await leader_.lacks_creation_token());
     co_return statistics;

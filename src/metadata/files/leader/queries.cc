@@ -192,6 +192,8 @@ proto::GetShardStatisticsResponse get_statistics(const FileState& state) {
   statistics.set_inode_count(namespace_totals.inode_count());
   statistics.set_incomplete_file_count(namespace_totals.incomplete_file_count());
   statistics.set_allocated_bytes(namespace_totals.allocated_bytes());
+  statistics.set_trash_entry_count(namespace_totals.trash_entry_count());
+  statistics.set_trash_bytes(namespace_totals.trash_bytes());
   statistics.set_revoke_count(tables.totals.revoke_count());
   statistics.set_write_revoke_count(tables.totals.write_revoke_count());
   statistics.set_is_collection_paused(tables.totals.administration().is_collection_paused());

@@ -35,6 +35,9 @@ enum class CommandFeature : uint8_t {
   kReleasingCommits = 6,
   // Removals may keep their entry in the trash, and a single shard also runs transactions.
   kTrash = 6,
+  // A retention is announced before it is passed down, also by a restore, and the leader reviews
+  // the expiry of a provisional trash entry or a directory. A name's versions are in order.
+  kRetentionReviews = 7,
   // Changes of entries maintain Attributes::link_record.
   kLinkRecords = 7,
   // A change of a directory's mode or owner waits for the transactions on its entries.

@@ -162,6 +162,7 @@ void NamespaceStore::replace_totals(const proto::Attributes* old_inode,
   const auto add_inode = [this](const proto::Attributes& inode, uint64_t factor) {
     totals_.set_inode_count(totals_.inode_count() + factor);
     totals_.set_allocated_bytes(totals_.allocated_bytes() + (factor * inode.allocated_bytes()));
+    totals_.set_trash_bytes(totals_.trash_bytes() + (factor * count_trashed_bytes(inode)));
     if (count_visible_links(inode) > 0 && !inode.incomplete_ranges().empty()) {
       totals_.set_incomplete_file_count(totals_.incomplete_file_count() + factor);
     }
@@ -171,6 +172,8 @@ void NamespaceStore::replace_totals(const proto::Attributes* old_inode,
   replace_quota_usage(old_inode, new_inode, totals_);
   const bool was_listed = old_inode != nullptr && needs_quota_scan(*old_inode);
   if (new_inode != nullptr && needs_quota_scan(*new_inode)) {
+    if (new_inode->passes_trash_retention())
+      announce_retention(totals_.pending_retention_seconds());
     if (!was_listed) store_.put(make_key(Table::kQuotaScans, {new_inode->inode_id()}), "");
   } else if (was_listed) {
     store_.erase(make_key(Table::kQuotaScans, {old_inode->inode_id()}));

@@ -75,6 +75,15 @@ class NamespaceStore final : public NamespaceView {
                                                   std::string_view name) const override;
   bool has_entries(InodeId directory_id) const override;
   bool has_trash(InodeId directory_id) const override;
+  std::optional<proto::DirectoryEntry> find_last_version(
+      InodeId parent_id, std::string_view trash_name) const override;
+  uint32_t get_pending_retention(InodeId /*directory_id*/) const override {
+    return totals_.pending_retention_seconds();
+  }
+  // Raises the pending retention to `seconds`, unless that is 0.
+  void announce_retention(uint32_t seconds);
+  // Clears the pending retention, unless `serial` is outdated.
+  void finish_retention(uint64_t serial);
   // An `entry` with inode_id 0 erases the name.
   void put_entry(InodeId parent_id, const proto::DirectoryEntry& entry);
   // Visits the entries after `after_name` in byte order, except the trash entries.
@@ -83,8 +92,11 @@ class NamespaceStore final : public NamespaceView {
   // Also visits the trash entries, which come first.
   void scan_stored_entries(InodeId parent_id, std::string_view after_name,
                            const Visitor<const proto::DirectoryEntry&>& visitor) const;
-  // Visits the trash entries of all directories with their parent, by ascending expiry.
-  void scan_trash_by_expiry(const Visitor<InodeId, const proto::DirectoryEntry&>& visitor) const;
+  // Visits the trash entries of all directories with their parent, by ascending get_due_time_ns().
+  // `after_position` is empty, or from make_trash_position().
+  void scan_trash_by_expiry(const Visitor<InodeId, const proto::DirectoryEntry&>& visitor,
+                            std::string_view after_position = "") const;
+  static std::string make_trash_position(InodeId parent_id, const proto::DirectoryEntry& entry);
 
   // Visits the entries of all directories after the given one, by parent and name.
   void scan_all_entries(InodeId after_parent_id, std::string_view after_name,

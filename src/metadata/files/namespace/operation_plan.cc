@@ -11,6 +11,7 @@
 #include "metadata/files/namespace/link_record.h"
 #include "metadata/files/namespace/permission_check.h"
 #include "metadata/files/namespace/quota_inheritance.h"
+#include "metadata/files/namespace/retention_inheritance.h"
 #include "metadata/files/namespace/trash_plan.h"
 #include "protocol/entry_name.h"
 #include "protocol/extended_attributes.h"
@@ -504,8 +505,16 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
   CAPFS_RETURN_IF_ERROR(check_permissions(store, request, plan));
   // Only the leader plans a TrashOperation, so no old command depends on its result.
   if (request.records_links() || request.has_trash()) update_link_records(store, request, plan);
+  CAPFS_RETURN_IF_ERROR(apply_retention_rules(store, request, plan));
   CAPFS_RETURN_IF_ERROR(apply_quota_rules(store, request, plan));
   return plan;
+}
+
+Attributes* find_planned_inode(OperationPlan& plan, InodeId inode_id) {
+  for (PlannedInode& inode : plan.inodes) {
+    if (inode.attributes.inode_id() == inode_id) return &inode.attributes;
+  }
+  return nullptr;
 }
 
 void record_entry_change(std::string_view name, const proto::FileTime& time, Attributes& parent) {

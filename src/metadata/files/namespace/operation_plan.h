@@ -30,6 +30,8 @@ struct OperationPlan {
   InodeId inode_id = 0;
   InodeId replaced_inode_id = 0;
   bool moves_directory = false;  // To another parent.
+  // If not 0, each shard must have this pending retention before the plan takes effect.
+  uint32_t announced_retention_seconds = 0;
   // The error of a lookup that still reports its parent.
   std::optional<Error> error;
 };
@@ -40,6 +42,8 @@ Result<OperationPlan> plan_operation(const NamespaceView& store,
                                      const proto::SessionRequest& request,
                                      const proto::FileTime& time);
 
+// Returns null if `plan` does not have the inode.
+proto::Attributes* find_planned_inode(OperationPlan& plan, InodeId inode_id);
 // Updates `parent` for a change to its entry `name`, except for the change time.
 void record_entry_change(std::string_view name, const proto::FileTime& time,
                          proto::Attributes& parent);

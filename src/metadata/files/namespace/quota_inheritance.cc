@@ -59,13 +59,6 @@ Result<void> check_linked_file(const NamespaceView& store, const proto::SessionR
                     file.inode_id(), parent.inode_id());
 }
 
-Attributes* find_planned_inode(OperationPlan& plan, InodeId inode_id) {
-  for (PlannedInode& inode : plan.inodes) {
-    if (inode.attributes.inode_id() == inode_id) return &inode.attributes;
-  }
-  return nullptr;
-}
-
 void set_limits(const proto::SetQuotaRequest& request, NamespaceStore& store) {
   Result<Attributes> directory = get_directory(store, request.directory_id());
   if (!directory) return;
@@ -120,7 +113,7 @@ Result<void> apply_quota_rules(const NamespaceView& store, const proto::SessionR
       if (S_ISDIR(child->mode())) set_inherited_quotas(nullptr, *child);
       continue;
     }
-    if (request.has_rename() && plan.moves_directory) {
+    if (request.has_rename() && plan.moves_directory && !request.reviews_retention()) {
       inherit_trash_retention(parent->policy().trash_retention_seconds(), *child);
     }
     if (count_visible_links(*child) > 1 && (request.has_link() || request.has_rename())) {
@@ -156,11 +149,16 @@ void restart_quota_scan(Attributes& directory) {
 void inherit_trash_retention(uint32_t seconds, Attributes& inode) {
   if (!S_ISDIR(inode.mode()) || inode.policy().trash_retention_seconds() >= seconds) return;
   inode.mutable_policy()->set_trash_retention_seconds(seconds);
-  inode.set_passes_trash_retention(true);
-  restart_quota_scan(inode);
+  pass_trash_retention(inode);
+}
+
+void pass_trash_retention(Attributes& directory) {
+  directory.set_passes_trash_retention(true);
+  restart_quota_scan(directory);
 }
 
 void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store) {
+  store.finish_retention(change.finished_retention_serial());
   if (change.has_set_limits()) set_limits(change.set_limits(), store);
   for (const proto::InheritQuotasRequest::Group& group : change.inherit().groups()) {
     for (const InodeId inode_id : group.inode_ids()) inherit_quotas(group, inode_id, store);

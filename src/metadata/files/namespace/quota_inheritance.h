@@ -21,6 +21,9 @@ void restart_quota_scan(proto::Attributes& directory);
 // Raises the trash retention of a directory to `seconds`, and lets a scan do so for those below it.
 void inherit_trash_retention(uint32_t seconds, proto::Attributes& inode);
 
+// Makes a scan raise the trash retention of the directories below `directory` to its own.
+void pass_trash_retention(proto::Attributes& directory);
+
 // Executes that step of the log.
 void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store);
 

@@ -37,6 +37,20 @@ proto::Remover make_remover(const proto::SessionRequest& request) {
   return remover;
 }
 
+// True if the request or the policy asks for a retention.
+bool has_own_retention(const proto::SessionRequest& request, const Attributes& parent) {
+  const RemoveOperation::TrashMode mode = request.remove().trash_mode();
+  return mode == RemoveOperation::ALWAYS ||
+         (mode != RemoveOperation::NEVER && parent.policy().trash_retention_seconds() > 0);
+}
+
+// True if a longer retention may be on its way to `parent`.
+bool is_provisional(const NamespaceView& store, const proto::SessionRequest& request,
+                    const Attributes& parent) {
+  return request.reviews_retention() && request.remove().trash_mode() != RemoveOperation::NEVER &&
+         store.get_pending_retention(parent.inode_id()) > parent.policy().trash_retention_seconds();
+}
+
 bool is_kept_in_trash(const NamespaceView& store, const proto::SessionRequest& request,
                       const Attributes& parent, std::string_view name, const Attributes& inode) {
   if (request.trash_time_ns() == 0) return false;
@@ -45,15 +59,42 @@ bool is_kept_in_trash(const NamespaceView& store, const proto::SessionRequest& r
   } else if (name == kLostCreatesName) {
     return false;
   }
-  const RemoveOperation::TrashMode mode = request.remove().trash_mode();
-  return mode == RemoveOperation::ALWAYS ||
-         (mode != RemoveOperation::NEVER && parent.policy().trash_retention_seconds() > 0);
+  return has_own_retention(request, parent) || is_provisional(store, request, parent);
 }
 
-Duration get_retention(const Attributes& parent, const Attributes& inode) {
-  const std::chrono::seconds retention(std::max(parent.policy().trash_retention_seconds(),
-                                                inode.policy().trash_retention_seconds()));
-  return retention > 0s ? retention : kDefaultTrashRetention;
+// A request that has waited may have been overtaken, and must still make the newest version.
+uint64_t select_removal_time(const NamespaceView& store, const proto::SessionRequest& request,
+                             const Attributes& parent, std::string_view name) {
+  uint64_t time_ns = request.trash_time_ns();
+  if (!request.reviews_retention()) {
+    while (store.find_entry(parent.inode_id(), make_trash_name(name, time_ns))) ++time_ns;
+    return time_ns;
+  }
+  const auto last_entry =
+      store.find_last_version(parent.inode_id(), make_trash_name(name, time_ns));
+  return last_entry ? get_removal_time_ns(last_entry->name()) + 1 : time_ns;
+}
+
+// Sets the expiry of a new trash entry, and what the leader has to review.
+void set_retention(const NamespaceView& store, const proto::SessionRequest& request,
+                   const Attributes& parent, Attributes& inode, proto::DirectoryEntry& entry) {
+  const std::chrono::seconds explicit_retention(std::max(parent.policy().trash_retention_seconds(),
+                                                         inode.policy().trash_retention_seconds()));
+  Duration retention = explicit_retention > 0s ? explicit_retention : kDefaultTrashRetention;
+  TrashRecord& record = *entry.mutable_trash();
+  if (request.reviews_retention()) {
+    // Otherwise only the review keeps the entry.
+    if (!has_own_retention(request, parent)) retention = explicit_retention;
+    record.set_permits_early_purge(explicit_retention == 0s);
+    record.set_is_provisional(is_provisional(store, request, parent));
+    record.set_process_key(request.remove().process_key());
+    if (!S_ISDIR(inode.mode())) {
+      inode.set_counts_in_trash_size(true);
+    } else if (record.is_tree() || store.has_trash(inode.inode_id())) {
+      record.set_survey_state(TrashRecord::SURVEY_PENDING);
+    }
+  }
+  record.set_expiry_ns(get_removal_time_ns(entry.name()) + retention.count());
 }
 
 void add_entry_removal(InodeId parent_id, const std::string& name, OperationPlan& plan) {
@@ -110,6 +151,17 @@ Result<void> plan_erasure(const NamespaceView& store, InodeId parent_id,
   return {};
 }
 
+void apply_survey(const proto::TrashSurvey& survey, proto::DirectoryEntry& entry) {
+  TrashRecord& record = *entry.mutable_trash();
+  record.set_expiry_ns(std::max(record.expiry_ns(), survey.retention_end_ns()));
+  if (survey.explicit_retention_end_ns() != 0) record.clear_permits_early_purge();
+  if (record.survey_state() == TrashRecord::SURVEY_PENDING) {
+    record.set_survey_state(TrashRecord::SURVEY_FINISHED);
+    record.set_tree_bytes(survey.byte_count());
+  }
+  record.clear_is_provisional();
+}
+
 Result<void> plan_state_change(const proto::SessionRequest& request, proto::DirectoryEntry entry,
                                OperationPlan& plan) {
   const TrashOperation& operation = request.trash();
@@ -120,6 +172,11 @@ Result<void> plan_state_change(const proto::SessionRequest& request, proto::Dire
     *record.mutable_purger() = copy_remover(operation.remover(), request.squashes_root());
     record.set_state(TrashRecord::RETAINED);
     record.set_expiry_ns(0);
+  } else if (operation.action() == TrashOperation::RETAIN) {
+    if (record.has_purger()) {
+      return make_error(ErrorCode::kBusy, "inode_id={} has a purger", entry.inode_id());
+    }
+    apply_survey(operation.survey(), entry);
   } else if (operation.remover().SerializeAsString() !=
              get_purging_user(record).SerializeAsString()) {
     return make_error(ErrorCode::kBusy, "inode_id={} has another purger", entry.inode_id());
@@ -128,6 +185,7 @@ Result<void> plan_state_change(const proto::SessionRequest& request, proto::Dire
     record.set_expiry_ns(0);
   } else {
     record.set_state(TrashRecord::REFUSED);
+    if (!record.has_purger()) apply_survey(operation.survey(), entry);
     record.set_expiry_ns(record.has_purger() ? record.retention_end_ns() : kNoTrashExpiry);
     record.clear_purger();
     record.clear_retention_end_ns();
@@ -174,12 +232,10 @@ Result<void> plan_link_removal(const NamespaceView& store, const proto::SessionR
     plan.moves_directory = true;
     record.set_is_tree(true);
   }
-  uint64_t time_ns = request.trash_time_ns();
-  while (store.find_entry(parent.inode_id(), make_trash_name(name, time_ns))) ++time_ns;
-  entry.set_name(make_trash_name(name, time_ns));
+  entry.set_name(make_trash_name(name, select_removal_time(store, request, parent, name)));
   entry.set_inode_id(inode.inode_id());
   entry.set_type(inode.mode() & S_IFMT);
-  record.set_expiry_ns(time_ns + get_retention(parent, inode).count());
+  set_retention(store, request, parent, inode, entry);
   record.set_owner_uid(inode.uid());
   record.set_was_replaced(request.has_rename());
   *record.mutable_parent_modification_time() = parent.modification_time();

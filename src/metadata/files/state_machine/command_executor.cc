@@ -248,6 +248,9 @@ Result<void> CommandExecutor::start_operation(const Session& session, const Requ
   }
   if (has_feature(CommandFeature::kTrash)) {
     CAPFS_RETURN_IF_ERROR(prepare_trash_request(time_, waiter.request));
+    waiter.request.set_reviews_retention(
+        has_feature(CommandFeature::kRetentionReviews) &&
+        (request.has_remove() || request.has_rename() || request.has_trash()));
     if (request.has_trash()) {
       CAPFS_RETURN_IF_ERROR(check_waiting_size(request));
       return begin_transaction(std::move(waiter));
@@ -376,8 +379,9 @@ Result<void> CommandExecutor::run_or_enqueue(Waiter waiter) {
   Result<OperationPlan> local_plan = plan_operation(view, waiter.request, time_);
   if (const auto inode_id = view.get_frozen_inode_id())
     return wait_for_unlock(std::move(waiter), *inode_id);
-  if (has_error(local_plan, ErrorCode::kCrossShard) && tables_.totals.has_other_shards() &&
-      changes_entries(waiter.request)) {
+  const bool needs_other_shards = local_plan ? local_plan->announced_retention_seconds > 0
+                                             : has_error(local_plan, ErrorCode::kCrossShard);
+  if (needs_other_shards && tables_.totals.has_other_shards() && changes_entries(waiter.request)) {
     CAPFS_RETURN_IF_ERROR(check_waiting_size(waiter.request));
     return begin_transaction(std::move(waiter));
   }
@@ -467,6 +471,7 @@ void CommandExecutor::execute_plan(const Waiter& waiter, OperationPlan plan) {
     file = *std::move(truncated);
   }
   const Session& session = *tables_.sessions.find(waiter.session_id);
+  store_.announce_retention(plan.announced_retention_seconds);
   for (const PlannedEntry& planned : plan.entries) {
     store_.put_entry(planned.parent_id, planned.entry);
     tables_.directory_changes.record_change(planned.parent_id, session.id);

@@ -141,6 +141,7 @@ class NamespaceChecker {
     store_.scan_stored_entries(directory.inode_id(), "", [&](const proto::DirectoryEntry& entry) {
       ++record_count_;
       if (entry.has_trash()) ++trash_entry_count_;
+      tree_bytes_ += entry.trash().tree_bytes();
       const bool is_remote = get_shard_id(entry.inode_id()) != store_.get_shard_id();
       return verdict_.require(is_remote == is_name_id(entry.name_id()),
                               "the entry of inode_id={} in parent_id={} has name_id={}",
@@ -260,10 +261,14 @@ class NamespaceChecker {
     expected.set_erasure_inode_id(store_.get_totals().erasure_inode_id());
     expected.set_detached_range_count(detached_range_count_);
     expected.set_trash_entry_count(trash_entry_count_);
+    expected.set_trash_bytes(tree_bytes_);
+    expected.set_pending_retention_seconds(store_.get_totals().pending_retention_seconds());
+    expected.set_retention_serial(store_.get_totals().retention_serial());
     expected.set_inode_count(inodes_.size());
     uint64_t loss_count = 0;
     for (const auto& [inode_id, inode] : inodes_) {
       expected.set_allocated_bytes(expected.allocated_bytes() + inode.allocated_bytes());
+      expected.set_trash_bytes(expected.trash_bytes() + count_trashed_bytes(inode));
       loss_count += inode.lost_mount_ids().size();
       replace_quota_usage(nullptr, &inode, expected);
       if (count_visible_links(inode) > 0 && !inode.incomplete_ranges().empty()) {
@@ -296,6 +301,7 @@ class NamespaceChecker {
   std::map<InodeId, uint64_t> detached_bytes_;
   uint64_t detached_range_count_ = 0;
   uint64_t trash_entry_count_ = 0;
+  uint64_t tree_bytes_ = 0;
   uint64_t record_count_ = 0;  // Entries, segments, orphans, and detached ranges and totals.
 };
 

@@ -84,6 +84,21 @@ bool RecordSet::has_trash(InodeId directory_id) const {
   return get_record(directory_id, request).has_trash();
 }
 
+std::optional<proto::DirectoryEntry> RecordSet::find_last_version(
+    InodeId parent_id, std::string_view trash_name) const {
+  proto::ReadRecordRequest request;
+  request.mutable_last_version()->set_parent_id(parent_id);
+  request.mutable_last_version()->set_name(std::string(trash_name));
+  const proto::ReadRecordResponse& record = get_record(parent_id, request);
+  return record.has_entry() ? std::optional(record.entry()) : std::nullopt;
+}
+
+uint32_t RecordSet::get_pending_retention(InodeId directory_id) const {
+  proto::ReadRecordRequest request;
+  request.set_inode_id(directory_id);
+  return get_record(directory_id, request).pending_retention_seconds();
+}
+
 Result<InodeId> RecordSet::get_new_inode_id(ShardId shard_id) const {
   CAPFS_RETURN_IF_ERROR(check_shard(shard_id));
   if (reserved_inode_id_ == 0) return make_inode_id(shard_id, kMaxInodeSequence);
@@ -91,8 +106,8 @@ Result<InodeId> RecordSet::get_new_inode_id(ShardId shard_id) const {
   return make_error(ErrorCode::kNoSpace, "shard_id={} has no inode ID left", shard_id);
 }
 
-TransactionPlan plan_transaction(const NamespaceView& records,
-                                 const proto::SessionRequest& request) {
+TransactionPlan plan_transaction(const NamespaceView& records, const proto::SessionRequest& request,
+                                 uint32_t shard_count) {
   // Each shard takes the times from its own log.
   const Result<OperationPlan> plan = plan_operation(records, request, proto::FileTime());
   if (!plan) return {.reply = make_error_reply(plan.error())};
@@ -104,8 +119,11 @@ TransactionPlan plan_transaction(const NamespaceView& records,
     proto::ShardChanges::Entry& change = *shard.changes.add_entries();
     change.set_parent_id(planned.parent_id);
     *change.mutable_entry() = planned.entry;
-    change.set_parent_quota_version(
-        records.get_inode(planned.parent_id)->directory_quota().version());
+    const proto::Attributes parent = records.get_inode(planned.parent_id).value();
+    change.set_parent_quota_version(parent.directory_quota().version());
+    if (S_ISDIR(planned.entry.type())) {
+      change.set_parent_retention_seconds(parent.policy().trash_retention_seconds());
+    }
   }
   for (const PlannedInode& planned : plan->inodes) {
     if (!planned.is_modified || planned.access == Access::kChangeEntries) continue;
@@ -122,6 +140,7 @@ TransactionPlan plan_transaction(const NamespaceView& records,
     const proto::Attributes old_inode = records.get_inode(inode.inode_id()).value();
     change.set_link_count_change(static_cast<int32_t>(inode.link_count() - old_inode.link_count()));
     change.set_trashed_link_count(inode.trashed_link_count());
+    change.set_counts_in_trash_size(inode.counts_in_trash_size());
     change.set_min_trash_retention_seconds(inode.policy().trash_retention_seconds());
     if (has_lost_link(old_inode, inode) && !S_ISDIR(inode.mode())) {
       shard.lock_set.add_unlinked_file_ids(inode.inode_id());
@@ -137,6 +156,12 @@ TransactionPlan plan_transaction(const NamespaceView& records,
   TransactionPlan result;
   result.reply.set_inode_id(plan->inode_id);
   result.reply.set_replaced_inode_id(plan->replaced_inode_id);
+  // These locks come first, so that the wait for an unavailable shard blocks no other request.
+  for (ShardId shard_id = 0; plan->announced_retention_seconds > 0 && shard_id < shard_count;
+       ++shard_id) {
+    result.shards.emplace_back(shard_id).lock_set.set_announced_retention_seconds(
+        plan->announced_retention_seconds);
+  }
   for (auto& [shard_id, shard] : shards) {
     shard.shard_id = shard_id;
     result.shards.push_back(std::move(shard));

@@ -22,6 +22,9 @@ class RecordSet final : public NamespaceView {
                                                   std::string_view name) const override;
   bool has_entries(InodeId directory_id) const override;
   bool has_trash(InodeId directory_id) const override;
+  std::optional<proto::DirectoryEntry> find_last_version(
+      InodeId parent_id, std::string_view trash_name) const override;
+  uint32_t get_pending_retention(InodeId directory_id) const override;
   Result<InodeId> get_new_inode_id(ShardId shard_id) const override;
 
   struct MissingRecord {
@@ -50,15 +53,17 @@ struct ShardPlan {
 };
 
 struct TransactionPlan {
-  // In the order of locking: by ascending shard, and then the move lock if a directory moves.
+  // In the order of locking: the announcements of a retention, then by ascending shard, and then
+  // the move lock if a directory moves.
   // Empty if the operation fails or changes nothing.
   std::vector<ShardPlan> shards;
   proto::OperationReply reply;  // Without reports.
 };
 
-// Plans an operation that changes entries, and divides the plan by shard.
-TransactionPlan plan_transaction(const NamespaceView& records,
-                                 const proto::SessionRequest& request);
+// Plans an operation that changes entries, and divides the plan by shard. It announces a retention
+// to the first `shard_count` shards.
+TransactionPlan plan_transaction(const NamespaceView& records, const proto::SessionRequest& request,
+                                 uint32_t shard_count = 0);
 bool has_equal_locks(const TransactionPlan& left, const TransactionPlan& right);
 
 }  // namespace capfs::files

@@ -64,6 +64,7 @@ void CommandExecutor::add_lock(const proto::FileCommand::AcquireLock& acquire) {
     if (has_feature(CommandFeature::kShardInodeOffsets)) store_.skip_to_shard_offset();
     lock.set_reserved_inode_id(store_.reserve_inode_id());
   }
+  store_.announce_retention(acquire.request().lock_set().announced_retention_seconds());
   tables_.transactions.put_lock(lock);
   grant_or_enqueue(std::move(lock));
 }
@@ -182,6 +183,10 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     if (change.parent_quota_version() != parent->directory_quota().version()) {
       restart_quota_scan(*parent);
     }
+    if (change.has_parent_retention_seconds() &&
+        change.parent_retention_seconds() < parent->policy().trash_retention_seconds()) {
+      pass_trash_retention(*parent);
+    }
     inodes[change.parent_id()] = *std::move(parent);
   }
   for (const proto::ShardChanges::Inode& change : changes.inodes()) {
@@ -189,6 +194,7 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     if (!inode) continue;
     inode->set_link_count(inode->link_count() + change.link_count_change());
     inode->set_trashed_link_count(change.trashed_link_count());
+    if (change.counts_in_trash_size()) inode->set_counts_in_trash_size(true);
     inherit_trash_retention(change.min_trash_retention_seconds(), *inode);
     inode->set_parent_id(change.parent_id());
     if (tables_.totals.has_listing_scopes()) inode->clear_scope_id();

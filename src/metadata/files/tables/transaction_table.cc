@@ -195,6 +195,13 @@ bool LocalView::has_entries(InodeId directory_id) const {
   return store_.has_entries(directory_id);
 }
 
+std::optional<proto::DirectoryEntry> LocalView::find_last_version(
+    InodeId parent_id, std::string_view trash_name) const {
+  // A transaction that adds a version also freezes the original name.
+  find_entry(parent_id, get_original_name(trash_name));
+  return store_.find_last_version(parent_id, trash_name);
+}
+
 bool LocalView::has_trash(InodeId directory_id) const {
   if (!transactions_.list_frozen_entry_locks(directory_id).empty()) frozen_inode_id_ = directory_id;
   return store_.has_trash(directory_id);

@@ -83,6 +83,11 @@ class LocalView final : public NamespaceView {
                                                   std::string_view name) const override;
   bool has_entries(InodeId directory_id) const override;
   bool has_trash(InodeId directory_id) const override;
+  std::optional<proto::DirectoryEntry> find_last_version(
+      InodeId parent_id, std::string_view trash_name) const override;
+  uint32_t get_pending_retention(InodeId directory_id) const override {
+    return store_.get_pending_retention(directory_id);
+  }
   Result<InodeId> get_new_inode_id(ShardId shard_id) const override {
     return store_.get_new_inode_id(shard_id);
   }

@@ -108,8 +108,8 @@ Task<Value> TransactionCoordinator::read_and_evaluate(
 Task<TransactionPlan> TransactionCoordinator::read_and_plan(proto::SessionRequest request,
                                                             InodeId reserved_inode_id) {
   return read_and_evaluate<TransactionPlan>(
-      [request = std::move(request)](const RecordSet& records) {
-        return plan_transaction(records, request);
+      [this, request = std::move(request)](const RecordSet& records) {
+        return plan_transaction(records, request, context_.get_config().shard_count);
       },
       reserved_inode_id);
 }

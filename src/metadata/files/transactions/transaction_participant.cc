@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/trash.h"
+
 namespace capfs::files {
 namespace {
 
@@ -49,11 +51,15 @@ Task<Result<proto::ReadRecordResponse>> TransactionParticipant::read_record(
     if (request.has_entry()) {
       const auto entry = view.find_entry(request.entry().parent_id(), request.entry().name());
       if (entry) *response.mutable_entry() = *entry;
+    } else if (const auto& key = request.last_version(); is_trash_name(key.name())) {
+      const auto entry = view.find_last_version(key.parent_id(), key.name());
+      if (entry) *response.mutable_entry() = *entry;
     } else if (request.has_directory_id()) {
       response.set_has_entries(view.has_entries(request.directory_id()));
       response.set_has_trash(view.has_trash(request.directory_id()));
     } else if (const Result<proto::Attributes> inode = view.get_inode(request.inode_id())) {
       *response.mutable_inode() = *inode;
+      response.set_pending_retention_seconds(view.get_pending_retention(request.inode_id()));
     }
     return !view.get_frozen_inode_id();
   }));
@@ -68,6 +74,14 @@ Task<Result<void>> TransactionParticipant::wait_for_frozen_locks() {
   std::vector<Ticket> tickets;
   for (const auto& [ticket, lock] : table_.get_locks()) {
     if (lock.state() == Lock::FROZEN) tickets.push_back(ticket);
+  }
+  return wait_for_release(std::move(tickets));
+}
+
+Task<Result<void>> TransactionParticipant::wait_for_granted_locks() {
+  std::vector<Ticket> tickets;
+  for (const auto& [ticket, lock] : table_.get_locks()) {
+    if (lock.state() != Lock::WAITING) tickets.push_back(ticket);
   }
   return wait_for_release(std::move(tickets));
 }

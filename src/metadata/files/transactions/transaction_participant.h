@@ -23,6 +23,8 @@ class TransactionParticipant {
   Task<Result<void>> wait_for_frozen_entries(InodeId directory_id);
   // The same for all locks that are now frozen.
   Task<Result<void>> wait_for_frozen_locks();
+  // The same for all locks that are now granted or frozen.
+  Task<Result<void>> wait_for_granted_locks();
 
   // The lock revokes nothing from `session_id`, which is 0 for another shard's coordinator.
   Task<Result<proto::AcquireLockResponse>> acquire_lock(proto::AcquireLockRequest request,

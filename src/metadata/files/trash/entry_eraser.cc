@@ -39,6 +39,7 @@ EntryEraser::EntryEraser(ReplicaContext& context, const FileState& state, Sessio
       leader_(leader),
       coordinator_(coordinator),
       records_(context, participant),
+      surveyor_(context, state, participant),
       erased_count_(context.get_metrics().add_counter(
           "capfs_shard_purged_entries_total", "Files and directories purged from the trash",
           {{"shard", std::to_string(context.get_shard_id())}})),
@@ -101,12 +102,17 @@ Task<Result<proto::PurgeDirectoryResponse>> EntryEraser::process_page(
   for (const PlannedEntry& listed : entries) {
     if (S_ISDIR(listed.entry.type())) *response.add_subdirectories() = listed.entry;
   }
-  if (!request.has_checked_remover()) {
+  if (!request.has_checked_remover() && !request.has_survey()) {
     std::erase_if(entries, [](const PlannedEntry& listed) { return S_ISDIR(listed.entry.type()); });
     co_await erase_files(std::move(entries));
     co_return response;
   }
   co_await wait_for_rate(1 + (entries.size() / kTransactionCost));
+  if (request.has_survey()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(*response.mutable_survey(),
+                              co_await surveyor_.survey_page(request, std::move(entries)));
+    co_return response;
+  }
   // The removal of a trash entry was already permitted, but not the end of its retention.
   std::erase_if(entries, [&request](const PlannedEntry& listed) {
     return listed.entry.has_trash() &&
@@ -195,6 +201,10 @@ Task<> EntryEraser::erase_under_one_lock(std::vector<PlannedEntry> files) {
 }
 
 Task<> EntryEraser::erase_by_transaction(PlannedEntry file) {
+  // A transaction would keep its slot for as long as the file's shard is unavailable.
+  if (has_error(co_await records_.read_inode(file.entry.inode_id()), ErrorCode::kOverloaded)) {
+    co_return;
+  }
   std::ignore = co_await run_operation(make_erasure(file.parent_id, file.entry.name()));
 }
 

@@ -5,6 +5,7 @@
 
 #include "metadata/access/record_reader.h"
 #include "metadata/files/transactions/transaction_coordinator.h"
+#include "metadata/files/trash/trash_surveyor.h"
 #include "protocol/trash.pb.h"
 
 namespace capfs::files {
@@ -21,9 +22,10 @@ class EntryEraser {
 
   // The result may outlive the eraser.
   Task<Result<proto::PurgeDirectoryResponse>> serve_directory(proto::PurgeDirectoryRequest request);
-  // Takes non-directories, and skips those that have changed.
+  // Takes non-directories, and skips those that have changed or whose shard is unavailable.
   Task<> erase_files(std::vector<PlannedEntry> files);
   Task<Result<void>> run_operation(proto::TrashOperation operation);
+  TrashSurveyor& get_surveyor() { return surveyor_; }
 
  private:
   // The work for a request, which its repetitions share.
@@ -49,6 +51,7 @@ class EntryEraser {
   SessionLeader& leader_;
   TransactionCoordinator& coordinator_;
   RecordReader records_;
+  TrashSurveyor surveyor_;
   Counter& erased_count_;
   Semaphore lock_slots_;
   Semaphore transaction_slots_;

@@ -17,18 +17,23 @@ class TreeWalk {
  public:
   enum class Mode : uint8_t {
     kCheckPermissions,
+    // Skips the trash entries inside the tree that have had their own survey.
+    kSurvey,
     // Erases all below the root. An entry that is created meanwhile may remain.
     kErase,
   };
-  // Repeats the call until it succeeds.
-  using Caller = std::function<Task<proto::PurgeDirectoryResponse>(proto::PurgeDirectoryRequest)>;
+  using Caller =
+      std::function<Task<Result<proto::PurgeDirectoryResponse>>(proto::PurgeDirectoryRequest)>;
 
-  // `root` is a trash entry.
-  TreeWalk(EventLoop& loop, Caller call_shard, Mode mode, const proto::DirectoryEntry& root);
+  // `root` is a trash entry. `measure` is for the mode kSurvey.
+  TreeWalk(EventLoop& loop, Caller call_shard, Mode mode, const proto::DirectoryEntry& root,
+           proto::SurveyOptions::Measure measure = proto::SurveyOptions::NO_BYTES);
 
-  // Fails only in the mode kCheckPermissions: with kPermissionDenied, or else with kBusy if a
-  // directory has changed between its pages, so that an entry may have been missed.
+  // Fails with kPermissionDenied, only in the mode kCheckPermissions. Fails with kBusy after a
+  // failed call, or if a directory has changed between its pages, so that an entry may have been
+  // missed.
   Task<Result<void>> visit_directories();
+  const proto::TrashSurvey& get_survey() const { return survey_; }
 
  private:
   struct Directory {
@@ -37,6 +42,7 @@ class TreeWalk {
     proto::Remover remover;
     size_t unfinished_count = 0;  // Of its pages and subdirectories.
     uint64_t data_version = 0;    // Of its first page.
+    proto::SurveyOptions survey_options;
   };
 
   void add_directory(InodeId parent_id, const proto::DirectoryEntry& entry);
@@ -46,7 +52,9 @@ class TreeWalk {
 
   Caller call_shard_;
   Mode mode_;
+  const proto::SurveyOptions::Measure measure_;
   const bool has_purger_;
+  proto::TrashSurvey survey_;
   InodeId changed_directory_id_ = 0;
   std::map<InodeId, Directory> directories_;                 // The unfinished ones.
   std::vector<proto::PurgeDirectoryRequest> pending_steps_;  // A stack.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace capfs::fuse {
+
+// Returns a hash that identifies the process of a thread among those of all workers, or 0 if the
+// thread is not visible. It may block.
+uint64_t read_process_key(uint32_t thread_id);
+
+}  // namespace capfs::fuse
