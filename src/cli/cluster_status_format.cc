@@ -217,6 +217,7 @@ bool is_short_of_space(const proto::GetDataStatusResponse& data) {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   for (const DataServerStatus& server : data.servers()) {
+    if (server.is_draining()) continue;
     if (server.is_full()) return true;
     total_bytes += server.total_bytes();
     available_bytes += server.available_bytes();
@@ -316,7 +317,7 @@ std::string format_data_summary(const ClusterConfig& config,
   bool is_partial = false;
   for (const DataServerStatus& server : data.servers()) {
     stored_bytes += server.stored_bytes();
-    available_bytes += server.available_bytes();
+    if (!server.is_draining()) available_bytes += server.available_bytes();
     is_partial |= server.state() == DataServerStatus::STATE_DOWN;
   }
   text += fmt::format("  The servers{} store {} and have {} free.\n", is_partial ? " that run" : "",

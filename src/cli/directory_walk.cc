@@ -21,7 +21,7 @@ constexpr int kOpenFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 
 Result<std::pair<time_t, long>> read_change_time(const FileDescriptor& directory,
                                                  const Path& path) {
-  struct stat status {};
+  struct stat status{};
   CAPFS_RETURN_IF_ERROR(check_system_call(fstat(directory.get(), &status), "list", path));
   return std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
@@ -91,7 +91,7 @@ class DirectoryWalk {
       return false;
     }
     CAPFS_RETURN_IF_ERROR(check_system_call(child.get(), "open", path));
-    struct statx status {};
+    struct statx status{};
     CAPFS_RETURN_IF_ERROR(
         check_system_call(statx(child.get(), "", AT_EMPTY_PATH, STATX_INO, &status), "stat", path));
     if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;

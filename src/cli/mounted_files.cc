@@ -19,7 +19,7 @@ constexpr int kMaxVisitCount = 10;
 using FileId = std::pair<dev_t, ino_t>;
 
 std::optional<FileId> find_file_id(const std::filesystem::path& path) {
-  struct stat status {};
+  struct stat status{};
   if (stat(path.c_str(), &status) != 0) return std::nullopt;
   return FileId{status.st_dev, status.st_ino};
 }
@@ -32,7 +32,7 @@ bool has_vanished(int error_number) {
 using DirectoryVersion = std::tuple<dev_t, ino_t, time_t, long>;
 
 std::optional<DirectoryVersion> find_directory_version(const std::filesystem::path& path) {
-  struct stat status {};
+  struct stat status{};
   if (stat(path.c_str(), &status) != 0) return std::nullopt;
   return DirectoryVersion{status.st_dev, status.st_ino, status.st_ctim.tv_sec,
                           status.st_ctim.tv_nsec};

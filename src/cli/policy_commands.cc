@@ -60,7 +60,7 @@ Result<void> run_set(const PolicyOptions& options) {
   // A directory is listed after its change, so a new subdirectory either inherits or is listed.
   const auto change_directory = [&](const FileDescriptor& directory,
                                     const std::filesystem::path& path) -> Result<void> {
-    struct stat status {};
+    struct stat status{};
     CAPFS_RETURN_IF_ERROR(check_system_call(fstat(directory.get(), &status), "stat", path));
     if (finished_inodes.contains(status.st_ino)) return {};
     bool is_inherited = false;

@@ -58,7 +58,7 @@ std::string get_id(const proto::DirectoryEntry& entry) {
 }
 
 bool is_absent(const Path& path) {
-  struct stat status {};
+  struct stat status{};
   return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
 }
 

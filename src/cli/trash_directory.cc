@@ -23,12 +23,8 @@ Result<TrashDirectory> TrashDirectory::open(const std::filesystem::path& path) {
   return TrashDirectory(path, std::move(descriptor));
 }
 
-Result<void> TrashDirectory::check_write_access() const {
-  return check_system_call(faccessat(descriptor_.get(), ".", W_OK, AT_EACCESS), "change", path_);
-}
-
 Result<void> TrashDirectory::remove_entry(const std::string& name) const {
-  struct stat status {};
+  struct stat status{};
   CAPFS_RETURN_IF_ERROR(
       check_system_call(fstatat(descriptor_.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW),
                         "remove", path_ / name));
@@ -62,7 +58,6 @@ Result<void> TrashDirectory::restore_entries(const proto::TrashCommand::Restores
                                              proto::TrashCommandResult& totals) const {
   const auto entry_count = static_cast<size_t>(restores.entries_size());
   for (size_t index = 0; index < entry_count;) {
-    CAPFS_RETURN_IF_ERROR(check_write_access());
     proto::TrashCommand command;
     command.mutable_restore()->set_earliest_removal_ns(restores.earliest_removal_ns());
     command.mutable_restore()->set_includes_other_processes(restores.includes_other_processes());
@@ -85,7 +80,6 @@ Result<void> TrashDirectory::restore_entries(const proto::TrashCommand::Restores
 Result<void> TrashDirectory::expire_entries(
     const std::vector<proto::DirectoryEntry>& entries) const {
   for (size_t index = 0; index < entries.size();) {
-    CAPFS_RETURN_IF_ERROR(check_write_access());
     proto::TrashCommand command;
     for (const size_t end = std::min(index + kMaxCommandEntryCount, entries.size()); index < end;) {
       command.mutable_purge()->add_trash_names(entries[index++].name());

@@ -32,9 +32,6 @@ class TrashDirectory {
   Result<void> expire_entries(const std::vector<proto::DirectoryEntry>& entries) const;
 
  private:
-  // Unlike an ioctl(), this fails on a read-only mount.
-  Result<void> check_write_access() const;
-
   std::filesystem::path path_;
   FileDescriptor descriptor_;
 };

@@ -49,7 +49,7 @@ def check_early_purge(cluster, jobs, start_time):
     def list_purged_indices():
         return sorted(set(range(ENTRY_COUNT)) - {int(row["path"].split("-")[-1]) for row in list_trash(jobs)})
 
-    message = "the trash has about 300"
+    message = f"the trash has about {ENTRY_COUNT * MIB / 1e6:.1f} MB"
     has_message = wait_until(lambda: message in run_administrator_command(cluster, "status", check=False).stdout, 40)
     wait_until(lambda: time.sleep(1) or list_purged_indices(), 150)
     has_waited = time.monotonic() - start_time >= 60

@@ -41,6 +41,13 @@ NodePointer find_file_with_old_owner(const NodeTable& nodes, const EntryResult& 
              : nullptr;
 }
 
+// The kernel may have seen the last link of such a file go, and its restore sent no reply.
+NodePointer find_restored_file(const NodeTable& nodes, const EntryResult& result) {
+  if (!result.attributes || !result.attributes->counts_in_trash_size()) return nullptr;
+  const NodePointer node = nodes.find_file_node(result.attributes->inode_id());
+  return node && node->lookup_count > 0 ? node : nullptr;
+}
+
 EntryTarget make_target(const Node& parent, const EntryResult& result, NodeId node_id = 0) {
   return {.parent_node_id = parent.id,
           .node_id = node_id,
@@ -199,6 +206,7 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
   std::optional<TimePoint> barrier_deadline;
   std::optional<bool> may_be_destination;
   bool has_installed_owner = false;
+  bool has_installed_link = false;
   while (true) {
     barrier = renames.find_pending_barrier(name, make_target(*parent, result));
     if (barrier && !may_be_destination.has_value()) {
@@ -216,6 +224,11 @@ HandlerTask EntryHandlers::look_up(Request* request, NodePointer parent, std::st
       // The kernel may discard the reply's attributes, and chmod() compares its cached owner.
       file->set_permissions(get_permissions(*result.attributes));
       co_await context_.sizes.install_permissions(file);
+    } else if (const NodePointer restored = find_restored_file(context_.nodes, result);
+               restored && !std::exchange(has_installed_link, true)) {
+      // Likewise, link() refuses an inode whose cached link count is 0.
+      const Semaphore::Permit permit = co_await context_.sizes.lock_size(*restored);
+      co_await context_.kernel.raise_link_count(restored->id, 1);
     } else {
       break;
     }
