@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB130
+# Slow: it creates 55,000 files
 """Under a subtree certificate, a bind mount of an unchanged file in the subtree stays readable.
 
 The mount has default options, and only uses more files than --max-cached-inodes. Nothing fails or is renamed.
