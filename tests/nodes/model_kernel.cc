@@ -34,7 +34,8 @@ Task<std::shared_ptr<ModelKernel::Page>> ModelKernel::get_page(uint64_t offset) 
 Task<ModelKernel::ReadOutcome> ModelKernel::read_file(uint32_t thread_id, uint64_t offset,
                                                       bool is_splice) {
   if (!is_splice) co_await stat_file(thread_id, /*has_handle=*/true);
-  if (is_splice && is_gate_closed_) co_await daemon_.admit_read(thread_id, std::nullopt);
+  if (is_splice && (is_gate_closed_ || are_all_gates_closed_))
+    co_await daemon_.admit_read(thread_id, std::nullopt);
   co_await preempt_thread();
   if (offset >= size_) co_return {};
   const PageRange range = make_page_range(offset, 1);
@@ -63,7 +64,7 @@ Task<ModelKernel::ReadOutcome> ModelKernel::copy_range(uint32_t thread_id, uint6
     if (loop_.generate_random() % 20 == 0) co_await sleep_for(loop_, 200ms);
     exposed_read_ids_.erase(read_id);
     changed_.notify_all();
-    if (!is_gate_closed_) break;
+    if (!is_gate_closed_ && !are_all_gates_closed_) break;
     is_admitted = co_await daemon_.admit_read(thread_id, offset);
   }
   if (offset >= loaded_size) co_return {};
@@ -81,16 +82,23 @@ Task<> ModelKernel::stat_file(uint32_t thread_id, bool has_handle) {
   if (is_new_size) co_await truncate_pages(size);
 }
 
-Task<> ModelKernel::append_to_file(uint32_t thread_id, uint64_t size) {
+Task<> ModelKernel::append_to_file(uint32_t thread_id, uint64_t request_size, int request_count) {
   const Semaphore::Permit permit = co_await inode_lock_.acquire();
   const uint64_t offset = size_;
-  co_await remove_pages(make_page_range(offset, size));
+  const PageRange range = make_page_range(offset, request_size * request_count);
+  co_await remove_pages(range);
   size_changer_id_ = thread_id;
-  co_await daemon_.append_bytes(thread_id, offset, size);
-  co_await preempt_thread();
-  assign_size(std::max(size_, offset + size));
+  uint64_t end_offset = offset;
+  for (int index = 0; index < request_count; ++index) {
+    const bool is_written = co_await daemon_.append_bytes(
+        {thread_id, end_offset, request_size, request_count > 1, index > 0});
+    if (is_written) end_offset += request_size;
+    co_await preempt_thread();
+    if (!is_written) break;
+  }
+  assign_size(end_offset > offset ? std::max(size_, end_offset) : size_);
   size_changer_id_ = 0;
-  co_await remove_pages(make_page_range(offset, size));
+  co_await remove_pages(range);
 }
 
 Task<> ModelKernel::change_attributes(uint32_t thread_id, bool is_truncation) {
@@ -98,13 +106,28 @@ Task<> ModelKernel::change_attributes(uint32_t thread_id, bool is_truncation) {
   is_size_unstable_ = is_truncation;
   size_changer_id_ = thread_id;
   co_await preempt_thread();
-  const uint64_t size = co_await daemon_.set_attributes(thread_id, is_truncation);
+  const std::optional<uint64_t> size = co_await daemon_.set_attributes(thread_id, is_truncation);
   co_await preempt_thread();
-  const bool is_new_size = size != size_;
-  assign_size(size);
+  const bool is_new_size = size && size != size_;
+  if (size) assign_size(*size);
   size_changer_id_ = 0;
-  if (is_new_size) co_await truncate_pages(size);
+  if (is_new_size) co_await truncate_pages(*size);
   is_size_unstable_ = false;
+}
+
+Task<> ModelKernel::prepare_handover() {
+  ++daemon_generation_;
+  // The locked pages belong to held READs.
+  const auto remove_unlocked_pages = [this] {
+    ++attribute_version_;
+    std::erase_if(pages_, [](const auto& entry) { return !entry.second->is_locked; });
+  };
+  co_await preempt_thread();
+  remove_unlocked_pages();
+  co_await preempt_thread();
+  are_all_gates_closed_ = true;
+  co_await wait_for_readers(0);
+  remove_unlocked_pages();
 }
 
 Task<> ModelKernel::remove_pages(PageRange range) {
@@ -130,9 +153,12 @@ Task<> ModelKernel::truncate_pages(uint64_t size) {
 }
 
 Task<> ModelKernel::run_then_call(Task<> task, Callback callback) {
+  const uint64_t generation = daemon_generation_;
+  ++running_call_count_;
   co_await task;
+  --running_call_count_;
   co_await preempt_thread();
-  callback();
+  if (generation == daemon_generation_) callback();
 }
 
 void ModelKernel::invalidate_attributes(NodeId /*node_id*/) {
@@ -172,17 +198,19 @@ Task<> ModelKernel::install_attributes(NodeId /*node_id*/, KernelAttributes attr
   const uint64_t version = attribute_version_;
   co_await preempt_thread();
   const bool is_accepted = version == attribute_version_ && !is_size_unstable_;
+  const bool is_new_size = is_accepted && attributes.size != size_;
   if (is_accepted) assign_size(attributes.size);
-  tasks_.spawn(run_then_call(is_accepted ? truncate_pages(attributes.size) : preempt_thread(),
+  tasks_.spawn(run_then_call(is_new_size ? truncate_pages(attributes.size) : preempt_thread(),
                              std::move(on_return)));
   co_await preempt_thread();
 }
 
 Task<> ModelKernel::deliver_lock(absl::AnyInvocable<void(InodeLock)> on_locked) {
+  const uint64_t generation = daemon_generation_;
   co_await preempt_thread();
   const auto permit = std::make_shared<Semaphore::Permit>(co_await inode_lock_.acquire());
   co_await preempt_thread();
-  on_locked(permit);
+  if (generation == daemon_generation_) on_locked(permit);
 }
 
 void ModelKernel::lock_inode(NodeId /*node_id*/, absl::AnyInvocable<void(InodeLock)> on_locked) {

@@ -19,12 +19,22 @@ class ModelDaemon {
     uint64_t version = 0;
   };
 
+  struct AppendRequest {
+    uint32_t thread_id = 0;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    bool may_be_split = false;
+    // A real daemon does not know this.
+    bool continues_call = false;
+  };
+
   virtual ~ModelDaemon() = default;
   virtual Task<PageReply> read_page(uint64_t offset) = 0;
   // Return the size in the reply.
   virtual Task<uint64_t> get_attributes(uint32_t thread_id, bool has_handle) = 0;
-  virtual Task<uint64_t> set_attributes(uint32_t thread_id, bool is_truncation) = 0;
-  virtual Task<> append_bytes(uint32_t thread_id, uint64_t offset, uint64_t size) = 0;
+  virtual Task<std::optional<uint64_t>> set_attributes(uint32_t thread_id, bool is_truncation) = 0;
+  // Returns false for an error.
+  virtual Task<bool> append_bytes(AppendRequest request) = 0;
   // Returns false if a copy from `copy_offset` must be restarted.
   virtual Task<bool> admit_read(uint32_t thread_id, std::optional<uint64_t> copy_offset) = 0;
 };
@@ -54,11 +64,15 @@ class ModelKernel : public NodeKernel {
   Task<ReadOutcome> read_file(uint32_t thread_id, uint64_t offset, bool is_splice);
   Task<ReadOutcome> copy_range(uint32_t thread_id, uint64_t offset);
   Task<> stat_file(uint32_t thread_id, bool has_handle);
-  Task<> append_to_file(uint32_t thread_id, uint64_t size);
+  Task<> append_to_file(uint32_t thread_id, uint64_t request_size, int request_count);
   Task<> change_attributes(uint32_t thread_id, bool is_truncation);
   // Usually short, and sometimes longer than a revoke.
   Task<> preempt_thread();
   void cancel_tasks() { tasks_.cancel_all(); }
+  // Call when the daemon has ended. The steps of Handover::prepare_kernel().
+  Task<> prepare_handover();
+  bool has_daemon_calls() const { return running_call_count_ > 0; }
+  void reopen_all_gates() { are_all_gates_closed_ = false; }
 
   void invalidate_attributes(NodeId node_id) override;
   InvalidationThread invalidate_pages(NodeId node_id, PageRange range, Callback on_return) override;
@@ -111,6 +125,10 @@ class ModelKernel : public NodeKernel {
   bool is_size_unstable_ = false;
   uint32_t size_changer_id_ = 0;  // The thread that will apply a reply to the size.
   bool is_gate_closed_ = false;
+  bool are_all_gates_closed_ = false;
+  // The calls of an earlier daemon continue without their callbacks.
+  uint64_t daemon_generation_ = 0;
+  int running_call_count_ = 0;
   std::map<uint64_t, std::shared_ptr<Page>> pages_;  // By offset.
   // The reads that hold a page and have not loaded the size, and the copies before the gate.
   std::set<uint64_t> exposed_read_ids_;

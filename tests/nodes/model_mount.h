@@ -16,6 +16,9 @@ class ModelMount final : private ModelDaemon {
     size_t max_abandoned_call_count = 1024;
     // The readers use copy_file_range(), and the remote writer pauses for longer.
     bool uses_copies = false;
+    // Takeovers and crashes end the daemon at random moments, and appends have several requests.
+    bool replaces_daemon = false;
+    bool drops_write_history = false;
   };
   struct Counts {
     uint64_t size_change_count = 0;
@@ -24,6 +27,11 @@ class ModelMount final : private ModelDaemon {
     uint64_t old_read_count = 0;
     uint64_t false_end_count = 0;
     uint64_t failure_count = 0;
+    uint64_t takeover_count = 0;
+    uint64_t crash_count = 0;
+    // The daemon has taken an append at an outdated size for a write at that offset.
+    uint64_t misplaced_append_count = 0;
+    uint64_t torn_append_count = 0;
   };
 
   ModelMount(EventLoop& loop, Options options);
@@ -34,12 +42,52 @@ class ModelMount final : private ModelDaemon {
   const Counts& get_counts() const { return counts_; }
 
  private:
+  // What ends with a daemon.
+  struct Daemon {
+    Daemon(EventLoop& loop, ModelKernel& kernel, const Options& options);
+
+    Metrics metrics;
+    NodePointer node = std::make_shared<Node>();
+    Semaphore access_lock;
+    PageCache pages;
+    SizeSynchronizer sizes;
+    bool is_holding = false;
+    int running_change_count = 0;
+    TaskScope tasks;
+  };
+  // Gets nullopt if the daemon ends first.
+  template <typename Value>
+  using Reply = Promise<std::optional<Value>>;
+
+  // The kernel's side of the requests, in model_requests.cc.
   Task<PageReply> read_page(uint64_t offset) override;
   Task<uint64_t> get_attributes(uint32_t thread_id, bool has_handle) override;
-  Task<uint64_t> set_attributes(uint32_t thread_id, bool is_truncation) override;
-  Task<> append_bytes(uint32_t thread_id, uint64_t offset, uint64_t size) override;
+  Task<std::optional<uint64_t>> set_attributes(uint32_t thread_id, bool is_truncation) override;
+  Task<bool> append_bytes(AppendRequest request) override;
   Task<bool> admit_read(uint32_t thread_id, std::optional<uint64_t> copy_offset) override;
-  Task<> serve_page(uint64_t offset, Promise<PageReply> reply);
+  Task<> request_revoke();
+  // Each daemon runs `handler`, until one has answered or has set `*has_started`.
+  template <typename Value>
+  Task<std::optional<Value>> send_request(std::function<Task<>(Reply<Value>)> handler,
+                                          const bool* has_started = nullptr);
+  template <typename Value>
+  Task<Value> send_repeatable_request(std::function<Task<Value>()> handler);
+  // Returns nullopt after a crash during `handler`.
+  template <typename Value>
+  Task<std::optional<Value>> send_change(std::function<Task<Value>()> handler,
+                                         std::optional<AppendRequest> append);
+  // As MountDrainer.
+  Task<> hold_change(std::optional<AppendRequest> append);
+  Task<bool> try_drain();
+  Task<> run_replacements();
+
+  void start_daemon();
+  Task<> serve_page(uint64_t offset, Reply<PageReply> reply);
+  Task<uint64_t> serve_getattr(uint32_t thread_id, bool has_handle);
+  Task<uint64_t> serve_setattr(uint32_t thread_id, bool is_truncation);
+  Task<bool> serve_append(AppendRequest request);
+  Task<bool> serve_gate(uint32_t thread_id, std::optional<uint64_t> copy_offset);
+  Task<bool> serve_revoke();
 
   Task<Result<RevokeDelay>> hold_capability();
   // Sometimes from an attribute query, which grants no capability.
@@ -51,8 +99,8 @@ class ModelMount final : private ModelDaemon {
   Task<> run_remote_writer();
 
   EventLoop& loop_;
-  const bool uses_copies_;
-  Metrics metrics_;
+  const Options options_;
+  const int append_handle_count_ = static_cast<int>(draw_number(2));
   Counts counts_;
   uint64_t file_size_ = 0;
   // Excludes a local append that has not returned.
@@ -63,14 +111,15 @@ class ModelMount final : private ModelDaemon {
   bool is_granted_ = true;
   // Held for a grant, and from a revoke until the remote change.
   Semaphore authority_lock_{loop_, 1};
-  Semaphore access_lock_{loop_, 64};
   RevokeDelay revoke_delay_ = std::make_shared<int>();
   uint64_t next_unique_ = 0;
-  NodePointer node_ = std::make_shared<Node>();
+  uint64_t last_append_end_ = 0;
+  WriteHistory recorded_history_;
   ModelKernel kernel_;
-  PageCache pages_;
-  SizeSynchronizer sizes_;
-  TaskScope tasks_;
+  std::unique_ptr<Daemon> daemon_;
+  bool is_serving_ = true;
+  bool fails_page_reads_ = false;
+  Condition serving_started_{loop_};
 };
 
 }  // namespace capfs::fuse

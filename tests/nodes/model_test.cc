@@ -30,15 +30,17 @@ void expect_correct_reads(const Counts& counts) {
   EXPECT_EQ(counts.zero_read_count, 0U);
   EXPECT_EQ(counts.old_read_count, 0U);
   EXPECT_EQ(counts.false_end_count, 0U);
+  EXPECT_EQ(counts.misplaced_append_count, 0U);
+  EXPECT_EQ(counts.torn_append_count, 0U);
   EXPECT_GT(counts.data_read_count, 0U);
   EXPECT_GT(counts.size_change_count, 0U);
 }
 
-bool is_detected(ModelKernel::Defects defects, uint64_t Counts::* violation_count) {
+bool is_detected(ModelMount::Options options, uint64_t Counts::* violation_count) {
   // A late truncation zeroes a page in less than one seed in a hundred.
   constexpr uint64_t kMaxSeedCount = 5000;
   for (uint64_t seed = 0; seed < kMaxSeedCount; ++seed) {
-    if (run_model(seed, {defects}).*violation_count > 0) return true;
+    if (run_model(seed, options).*violation_count > 0) return true;
   }
   return false;
 }
@@ -59,6 +61,22 @@ TEST(NodeModelTest, PreemptedCopiesFindNoFalseEndOfFile) {
   }
 }
 
+TEST(NodeModelTest, TakeoversAndCrashesKeepReadsAndAppendsCorrect) {
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const Counts counts = run_model(seed, {.uses_copies = seed % 4 == 0, .replaces_daemon = true});
+    expect_correct_reads(counts);
+    EXPECT_GT(counts.takeover_count, 0U);
+    EXPECT_GT(counts.crash_count, 0U);
+  }
+}
+
+TEST(NodeModelTest, DetectsASuccessorWithoutTheWriteHistory) {
+  const ModelMount::Options options{.replaces_daemon = true, .drops_write_history = true};
+  EXPECT_TRUE(is_detected(options, &Counts::misplaced_append_count));
+  EXPECT_TRUE(is_detected(options, &Counts::torn_append_count));
+}
+
 TEST(NodeModelTest, LimitOnInvalidationThreadsFailsReadsInsteadOfDeadlocking) {
   uint64_t failure_count = 0;
   for (uint64_t seed = 0; seed < 10; ++seed) {
@@ -71,10 +89,10 @@ TEST(NodeModelTest, LimitOnInvalidationThreadsFailsReadsInsteadOfDeadlocking) {
 }
 
 TEST(NodeModelTest, DetectsEachMissingSafeguard) {
-  EXPECT_TRUE(is_detected({.skips_reader_barrier = true}, &Counts::zero_read_count));
-  EXPECT_TRUE(is_detected({.skips_read_gate = true}, &Counts::false_end_count));
-  EXPECT_TRUE(is_detected({.skips_attribute_invalidation = true}, &Counts::zero_read_count));
-  EXPECT_TRUE(is_detected({.skips_page_invalidation = true}, &Counts::old_read_count));
+  EXPECT_TRUE(is_detected({{.skips_reader_barrier = true}}, &Counts::zero_read_count));
+  EXPECT_TRUE(is_detected({{.skips_read_gate = true}}, &Counts::false_end_count));
+  EXPECT_TRUE(is_detected({{.skips_attribute_invalidation = true}}, &Counts::zero_read_count));
+  EXPECT_TRUE(is_detected({{.skips_page_invalidation = true}}, &Counts::old_read_count));
 }
 
 }  // namespace

@@ -12,8 +12,8 @@ class MockDaemon : public ModelDaemon {
  public:
   MOCK_METHOD(Task<PageReply>, read_page, (uint64_t), (override));
   MOCK_METHOD(Task<uint64_t>, get_attributes, (uint32_t, bool), (override));
-  MOCK_METHOD(Task<uint64_t>, set_attributes, (uint32_t, bool), (override));
-  MOCK_METHOD(Task<>, append_bytes, (uint32_t, uint64_t, uint64_t), (override));
+  MOCK_METHOD(Task<std::optional<uint64_t>>, set_attributes, (uint32_t, bool), (override));
+  MOCK_METHOD(Task<bool>, append_bytes, (AppendRequest), (override));
   MOCK_METHOD(Task<bool>, admit_read, (uint32_t, std::optional<uint64_t>), (override));
 };
 

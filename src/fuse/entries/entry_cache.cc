@@ -184,7 +184,7 @@ Task<bool> EntryCache::pin_dentry(EntryPointer entry) {
   const DentryPin pin = co_await kernel_.start_walk(std::move(walk)).wait();
   if (pin && !entry->is_erased) {
     if (had_timeout && !is_hashed(*entry)) {
-      directories_with_unhashed_dentries_.insert(entry->target.parent_node_id);
+      set_has_unhashed_dentry(entry->target.parent_node_id, /*has_dentry=*/true);
     }
     entry->pin = pin;
   }
@@ -217,14 +217,23 @@ bool EntryCache::admit_rename(NodeId parent_node_id, NodeId new_parent_node_id) 
   size_t unhashed_count = 0;
   for (const NodeId node_id : {parent_node_id, new_parent_node_id}) {
     renaming_directories_.insert(node_id);
-    unhashed_count += directories_with_unhashed_dentries_.erase(node_id);
+    if (set_has_unhashed_dentry(node_id, /*has_dentry=*/false)) ++unhashed_count;
   }
   return unhashed_count == 0;
 }
 
 void EntryCache::forget_directory(NodeId node_id) {
   renaming_directories_.erase(node_id);
-  directories_with_unhashed_dentries_.erase(node_id);
+  set_has_unhashed_dentry(node_id, /*has_dentry=*/false);
+}
+
+bool EntryCache::set_has_unhashed_dentry(NodeId node_id, bool has_dentry) {
+  const bool had_dentry = has_dentry ? !directories_with_unhashed_dentries_.insert(node_id).second
+                                     : directories_with_unhashed_dentries_.erase(node_id) > 0;
+  if (had_dentry != has_dentry && unhashed_record_handler_) {
+    unhashed_record_handler_(node_id, has_dentry);
+  }
+  return had_dentry;
 }
 
 Task<> EntryCache::invalidate_inode(InodeId inode_id) {
@@ -276,7 +285,7 @@ Task<> EntryCache::run_expiry(EntryPointer entry) {
     if (entry->target.is_directory && !is_hashed(*entry)) co_await exclude_rehashing(entry);
     // No path walk finds an unhashed dentry.
     if (!is_hashed(*entry)) {
-      directories_with_unhashed_dentries_.insert(entry->target.parent_node_id);
+      set_has_unhashed_dentry(entry->target.parent_node_id, /*has_dentry=*/true);
       break;
     }
     co_await sleep_for(loop_, kExpiryPollInterval);
@@ -294,7 +303,11 @@ void EntryCache::expire_inherited_entry(const EntryName& name, const EntryTarget
 
 Task<> EntryCache::run_inherited_expiry(EntryPointer entry) {
   entry->pin = co_await pin_inherited_dentry(entry);
-  if (!entry->pin) co_return erase_entry(*entry);
+  if (!entry->pin) {
+    // A waiting rename may hold the dentry that had the timeout.
+    set_has_unhashed_dentry(entry->target.parent_node_id, /*has_dentry=*/true);
+    co_return erase_entry(*entry);
+  }
   entry->needs_lock = false;
   set_fence(*entry, true);
   co_await run_expiry(entry);

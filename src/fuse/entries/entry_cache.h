@@ -61,6 +61,12 @@ class EntryCache {
   void set_record_handler(std::function<void(const EntryName&, const EntryTarget*)> handler) {
     record_handler_ = std::move(handler);
   }
+  // `handler` gets each directory whose next rename admit_rename() refuses, and again with false.
+  void set_unhashed_record_handler(std::function<void(NodeId, bool)> handler) {
+    unhashed_record_handler_ = std::move(handler);
+  }
+  // Returns the previous value.
+  bool set_has_unhashed_dentry(NodeId node_id, bool has_dentry);
   // Starts to expire a name that a crashed daemon has cached, and fences its directory meanwhile.
   // That directory's attributes must be invalid.
   void expire_inherited_entry(const EntryName& name, const EntryTarget& target);
@@ -154,6 +160,7 @@ class EntryCache {
   Counter& expiry_counter_;
   std::function<void(NodeId)> node_retirement_handler_;
   std::function<void(const EntryName&, const EntryTarget*)> record_handler_;
+  std::function<void(NodeId, bool)> unhashed_record_handler_;
   bool is_stopped_ = false;
   size_t running_grant_count_ = 0;
   std::multimap<EntryName, std::function<bool(NodeId)>> changing_names_;

@@ -112,10 +112,11 @@ Task<Error> MountDrainer::run_attempt(const Options* options, Duration change_ti
       needs_release = true;
       readiness = make_error(ErrorCode::kTimeout, "change_count={} changes have not finished",
                              running_change_count_);
-    } else if (context_.pinned_pages.has_unrecorded_losses()) {
+    } else if (context_.pinned_pages.has_unrecorded_losses() ||
+               context_.nodes.has_background_change()) {
       set_gate_paused(false);
       needs_release = true;
-      readiness = make_error(ErrorCode::kTimeout, "the loss of a pinned page is being recorded");
+      readiness = make_error(ErrorCode::kTimeout, "a change by the daemon itself has not finished");
     } else if (readiness = context_.client.check_inheritable(); !readiness || needs_release) {
       set_gate_paused(false);
       const Result<void> release =

@@ -108,6 +108,8 @@ enum class SizeRelation : uint8_t { kEqual, kAtMost, kUnknown };
 
 // A system call whose request is answered, and which may still hold the inode lock.
 struct AnsweredCall {
+  bool operator==(const AnsweredCall&) const = default;
+
   uint32_t thread_id = 0;
   // The relation once the call has returned.
   SizeRelation final_relation = SizeRelation::kEqual;
@@ -143,17 +145,16 @@ struct AnsweredCreation {
   std::function<bool()> has_assigned_size;
 };
 
-// The part of a SizeState that decides where a waiting WRITE belongs. The next daemon inherits it.
+// The part of a SizeState that describes the running calls. The next daemon inherits it.
 struct WriteHistory {
   bool operator==(const WriteHistory&) const = default;
 
   // Contains each value of SizeState::replaced_sizes.
   PageRange replaced_sizes{0, 0};
-  // Those of the AnsweredCall, if it is a write or a copy.
-  uint32_t thread_id = 0;
-  std::optional<uint64_t> write_end_offset{};
-  std::optional<uint64_t> append_end_offset{};
-  uint64_t copy_offset = kUnboundedEnd;
+  std::optional<AnsweredCall> call{};
+  uint64_t final_size = 0;  // SizeState::size, if there is a `call`.
+  // A thread of the daemon may still zero pages; see SizeState::truncation_count.
+  bool is_lowering = false;
 };
 
 // Maintained by the SizeSynchronizer.
@@ -180,6 +181,8 @@ struct SizeState {
   void discard_replaced_sizes() {
     if (relation == SizeRelation::kEqual) clear_replaced_sizes();
   }
+  // For a node of an earlier daemon, with the relation kUnknown.
+  void restore_history(const WriteHistory& history);
   void clear_replaced_sizes() {
     replaced_sizes.clear();
     inherited_sizes = {0, 0};

@@ -137,10 +137,7 @@ Node& NodeTable::restore_node(NodeId node_id, const proto::Attributes& attribute
   Node& node = *add_node(node_id, attributes);
   // A regular file has only one node.
   if (is_shared || node.is_regular_file()) node.group->shared_node = &node;
-  node.has_received_forget = true;
-  node.has_unconfirmed_permissions = true;
-  node.size_state.relation = SizeRelation::kUnknown;
-  node.size_state.has_other_entry_size = true;
+  node.assume_unknown_kernel_state();
   return node;
 }
 
@@ -211,6 +208,15 @@ void NodeTable::request_retry(Request& request) {
 
 bool NodeTable::is_retrying(uint32_t thread_id) const {
   return thread_id == 0 || retrying_threads_.contains(thread_id);
+}
+
+bool NodeTable::has_background_change() const {
+  return std::ranges::any_of(groups_, [](const auto& entry) {
+    return entry.second.running_set_id_clearing_count > 0 ||
+           std::ranges::any_of(entry.second.nodes, [](const Node* node) {
+             return node->size_state.truncation_count > 0;
+           });
+  });
 }
 
 void NodeTable::update_watchdog(Node& node) {

@@ -54,6 +54,13 @@ struct Node : std::enable_shared_from_this<Node> {
   void set_permissions(const Permissions& new_permissions) {
     has_unconfirmed_permissions |= std::exchange(permissions, new_permissions) != new_permissions;
   }
+  // For a node of an earlier daemon.
+  void assume_unknown_kernel_state() {
+    has_received_forget = true;
+    has_unconfirmed_permissions = true;
+    size_state.relation = SizeRelation::kUnknown;
+    size_state.has_other_entry_size = true;
+  }
 
   NodeId id = 0;
   InodeId inode_id = 0;
@@ -153,6 +160,8 @@ class NodeTable {
   void request_retry(Request& request);
   // Also true for an invisible thread, whose retry could not be recognized.
   bool is_retrying(uint32_t thread_id) const;
+  // True while the daemon lowers a size, or clears set-ID bits after a reply. Visits every node.
+  bool has_background_change() const;
   void end_retry(uint32_t thread_id) { retrying_threads_.erase(thread_id); }
 
   // Call after a change to what the kernel caches, or may soon cache, for `node`.

@@ -4,20 +4,28 @@
 
 namespace capfs::fuse {
 
-void SizeSynchronizer::record_history(Node& node, const std::optional<AnsweredCall>& call) {
+void SizeState::restore_history(const WriteHistory& history) {
+  recorded_history = history;
+  inherited_sizes = history.replaced_sizes;
+  answered_call = history.call;
+  if (!answered_call) return;
+  answered_call->final_relation = SizeRelation::kUnknown;
+  answered_call->is_suspended = answered_call->has_applied_size = false;
+  size = history.final_size;
+}
+
+void SizeSynchronizer::record_history(Node& node, const std::optional<AnsweredCall>& call,
+                                      std::optional<uint64_t> final_size) {
   SizeState& state = node.size_state;
-  WriteHistory history{.replaced_sizes = state.inherited_sizes};
+  WriteHistory history{.replaced_sizes = state.inherited_sizes,
+                       .call = call,
+                       .final_size = call ? final_size.value_or(state.size) : 0,
+                       .is_lowering = state.truncation_count > 0};
   if (!state.replaced_sizes.empty()) {
     PageRange& sizes = history.replaced_sizes;
     const uint64_t min_size = *state.replaced_sizes.begin();
     sizes = {sizes.end == 0 ? min_size : std::min(sizes.begin, min_size),
              std::max(sizes.end, *state.replaced_sizes.rbegin() + 1)};
-  }
-  if (call && (call->write_end_offset || call->copy_offset != kUnboundedEnd)) {
-    history.thread_id = call->thread_id;
-    history.write_end_offset = call->write_end_offset;
-    history.append_end_offset = call->append_end_offset;
-    history.copy_offset = call->copy_offset;
   }
   if (std::exchange(state.recorded_history, history) != history && record_handler_) {
     record_handler_(node.id, history);
@@ -26,19 +34,14 @@ void SizeSynchronizer::record_history(Node& node, const std::optional<AnsweredCa
 
 Task<> SizeSynchronizer::restore_node(NodePointer node) {
   SizeState& state = node->size_state;
-  const WriteHistory history = state.recorded_history;
-  state.inherited_sizes = history.replaced_sizes;
-  if (history.write_end_offset || history.copy_offset != kUnboundedEnd) {
-    state.answered_call = {.thread_id = history.thread_id,
-                           .final_relation = state.relation,
-                           .write_end_offset = history.write_end_offset,
-                           .append_end_offset = history.append_end_offset,
-                           .copy_offset = history.copy_offset};
-  }
   if (const auto current = co_await kernel_.get_attributes(node->id)) {
-    state.size = current->size;
+    const std::optional<AnsweredCall>& call = state.answered_call;
+    if (!call || (!call->assigns_size && current->size > state.size)) state.size = current->size;
+    // The call may have returned, or never have got its reply.
+    if (state.size != current->size) state.replaced_sizes.insert(current->size);
     node->permissions = current->permissions;
   }
+  record_history(*node, state.answered_call);
   // A copy_file_range() that waits at the gate may have loaded any earlier size.
   if (node->handles.readable_count > 0) state.min_outdated_size = 0;
   co_await update_gate(node);

@@ -277,6 +277,7 @@ Task<> SizeSynchronizer::lower_size(NodePointer node, KernelAttributes attribute
   SizeState& state = node->size_state;
   record_lowering(*node, attributes.size);
   ++state.truncation_count;
+  record_history(*node, state.answered_call);
   state.truncation_offset = std::min(state.truncation_offset, attributes.size);
   const Promise<> completion(loop_);
   tasks_.spawn(wait_for_truncation(node, completion, std::move(delay)));
@@ -289,6 +290,7 @@ Task<> SizeSynchronizer::wait_for_truncation(NodePointer node, Promise<> complet
   co_await completion.wait();
   SizeState& state = node->size_state;
   if (--state.truncation_count == 0) state.truncation_offset = kUnboundedEnd;
+  record_history(*node, state.answered_call);
   call_ended_.notify_all();
 }
 
@@ -689,8 +691,9 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
   const Semaphore::Permit permit = co_await acquire_lock(state.size_lock);
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_creators(node, std::max(state.size, end_offset)));
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, end_offset));
-  record_history(*node, call);
+  record_history(*node, call, std::max(state.size, end_offset));
   if (!send_reply()) {
+    record_history(*node, state.answered_call);
     start_synchronization(node);
     co_return {};
   }
@@ -699,7 +702,7 @@ Task<Result<void>> SizeSynchronizer::answer_write(NodePointer node, AnsweredCall
   state.follow_count = 0;
   // The next write loads i_size after this one has returned.
   if (call.final_relation == kEqual) state.clear_replaced_sizes();
-  record_history(*node, call);
+  record_history(*node, call, std::max(state.size, end_offset));
   if (end_offset > state.size) {
     record_growth(state, state.size);
     state.size = end_offset;
@@ -768,17 +771,20 @@ Task<Result<void>> SizeSynchronizer::answer_setattr(NodePointer node, uint32_t t
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_creators(node, size));
   CAPFS_CO_RETURN_IF_ERROR(co_await remove_padding(node, size));
+  AnsweredCall call{.thread_id = thread_id, .assigns_size = true};
+  if (!has_size(*node, size)) call.zeroed_bytes = {std::min(state.size, size)};
+  record_history(*node, call, size);
   if (!send_reply(size)) {
+    record_history(*node, state.answered_call);
     if (truncated_size) start_synchronization(node);
     co_return {};
   }
-  state.answered_call = {.thread_id = thread_id, .assigns_size = true};
+  state.answered_call = call;
   state.clear_replaced_sizes();
-  record_history(*node, state.answered_call);
+  record_history(*node, call, size);
   if (!has_size(*node, size)) {
     if (size > state.size) record_growth(state, state.size);
     if (size < state.size || state.relation == kUnknown) record_lowering(*node, size);
-    state.answered_call->zeroed_bytes = {std::min(state.size, size)};
     state.relation = state.relation != kUnknown && state.size <= size ? kAtMost : kUnknown;
     state.size = size;
   }

@@ -53,7 +53,7 @@ class SizeSynchronizer {
   void set_record_handler(std::function<void(NodeId, const WriteHistory&)> handler) {
     record_handler_ = std::move(handler);
   }
-  // Call for each open node of an earlier daemon, with its `recorded_history`, before its requests.
+  // Call for each open node of an earlier daemon, before its requests.
   Task<> restore_node(NodePointer node);
   // Call for a WRITE that a drain would hold. True if it may continue a call that must end first.
   Task<bool> continues_growing_write(NodePointer node, uint32_t thread_id, uint64_t offset);
@@ -178,7 +178,9 @@ class SizeSynchronizer {
   Task<Result<void>> remove_padding(NodePointer node, uint64_t new_size);
   void set_relation(Node& node, SizeRelation relation);
   void end_answered_call(Node& node);
-  void record_history(Node& node, const std::optional<AnsweredCall>& call);
+  // `final_size` is for a call whose size is not yet SizeState::size.
+  void record_history(Node& node, const std::optional<AnsweredCall>& call,
+                      std::optional<uint64_t> final_size = std::nullopt);
   // Starts to wait for the return of the answered call.
   void probe_answered_call(const NodePointer& node);
   Task<> follow_size(NodePointer node, Promise<InodeLock> future_lock);

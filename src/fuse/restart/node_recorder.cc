@@ -15,7 +15,8 @@ NodeRecorder::NodeRecorder(RestartState& state, NodeTable& nodes, DirectoryLocat
       entry_records_(state.entries),
       link_records_(state.links),
       unlink_records_(state.unlinks),
-      history_records_(state.write_histories) {
+      history_records_(state.write_histories),
+      unhashed_records_(state.unhashed_dentries) {
   restore_nodes();
   restore_running_calls();
   entries_.get_rename_barrier().set_record_handler(
@@ -24,12 +25,15 @@ NodeRecorder::NodeRecorder(RestartState& state, NodeTable& nodes, DirectoryLocat
   nodes_.set_record_handler(std::bind_front(&NodeRecorder::record_node, this));
   locations_.set_record_handler(std::bind_front(&NodeRecorder::record_location, this));
   entries_.set_record_handler(std::bind_front(&NodeRecorder::record_entry, this));
+  entries_.set_unhashed_record_handler(
+      std::bind_front(&NodeRecorder::record_unhashed_dentry, this));
 }
 
 NodeRecorder::~NodeRecorder() {
   nodes_.set_record_handler(nullptr);
   locations_.set_record_handler(nullptr);
   entries_.set_record_handler(nullptr);
+  entries_.set_unhashed_record_handler(nullptr);
   entries_.get_rename_barrier().set_record_handler(nullptr);
   unlinks_.set_record_handler(nullptr);
 }
@@ -44,7 +48,7 @@ void NodeRecorder::restore_nodes() {
     node.lookup_count = record.lookup_count;
     node.pages.sealed_version = record.sealed_version;
     if (const WriteHistory* history = history_records_.find_record(node_id)) {
-      node.size_state.recorded_history = *history;
+      node.size_state.restore_history(*history);
     }
   }
   for (const auto& [node_id, record] : directory_records_.list_records()) {
@@ -73,6 +77,14 @@ void NodeRecorder::restore_running_calls() {
       unlink_records_.erase_record(node_id);
     }
   }
+  for (const auto& [node_id, record] : unhashed_records_.list_records()) {
+    entries_.set_has_unhashed_dentry(node_id, /*has_dentry=*/true);
+  }
+}
+
+void NodeRecorder::record_unhashed_dentry(NodeId node_id, bool has_dentry) {
+  if (!has_dentry) return unhashed_records_.erase_record(node_id);
+  unhashed_records_.put_record(node_id, {});
 }
 
 void NodeRecorder::record_link(const RenameBarrier::Link& link, bool needs_barrier) {

@@ -34,6 +34,7 @@ class NodeRecorder {
   void record_entry(const EntryName& name, const EntryTarget* target);
   void record_link(const RenameBarrier::Link& link, bool needs_barrier);
   void record_unlink(NodeId node_id, NodeId parent_id);
+  void record_unhashed_dentry(NodeId node_id, bool has_dentry);
 
   NodeTable& nodes_;
   DirectoryLocations& locations_;
@@ -45,6 +46,7 @@ class NodeRecorder {
   RestartState::LinkRecords link_records_;
   RestartState::UnlinkRecords unlink_records_;
   RestartState::WriteHistoryRecords history_records_;
+  RestartState::UnhashedDentryRecords unhashed_records_;
 };
 
 }  // namespace capfs::fuse

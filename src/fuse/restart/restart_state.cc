@@ -28,7 +28,7 @@ bool RestartState::has_overflowed() const {
   return nodes.has_overflowed || directories.has_overflowed || entries.has_overflowed ||
          links.has_overflowed || unlinks.has_overflowed || handles.has_overflowed ||
          unsaved_files.has_overflowed || listings.has_overflowed || announcements.has_overflowed ||
-         write_histories.has_overflowed;
+         write_histories.has_overflowed || unhashed_dentries.has_overflowed;
 }
 
 void RestartState::cancel_restarts() {

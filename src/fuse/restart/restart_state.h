@@ -86,6 +86,9 @@ struct HandleRecord {
 // A file that may have unsaved writes. The key is the inode ID.
 struct UnsavedFileRecord {};
 
+// See EntryCache::set_unhashed_record_handler(). The key is the node ID.
+struct UnhashedDentryRecord {};
+
 // The offsets at which a listing can continue after the last reply to READDIR. The key is the
 // handle.
 struct ListingRecord {
@@ -123,12 +126,13 @@ struct RestartState {
   using LinkRecords = RecordTable<RenameBarrier::Link, size_t{1} << 23>;
   // From a node with a pending unlink to the node of that directory.
   using UnlinkRecords = RecordTable<NodeId, size_t{1} << 21>;
+  using UnhashedDentryRecords = RecordTable<UnhashedDentryRecord, size_t{1} << 21>;
   using HandleRecords = RecordTable<HandleRecord, size_t{1} << 20>;
   using UnsavedFileRecords = RecordTable<UnsavedFileRecord, size_t{1} << 21>;
   using ListingRecords = RecordTable<ListingRecord, size_t{1} << 16>;
   using AnnouncementRecords = RecordTable<AnnouncementRecord, size_t{1} << 20>;
   // The key is the node ID.
-  using WriteHistoryRecords = RecordTable<WriteHistory, size_t{1} << 21>;
+  using WriteHistoryRecords = RecordTable<WriteHistory, size_t{1} << 23>;
 
   struct InheritedRequest {
     uint64_t number;
@@ -191,6 +195,7 @@ struct RestartState {
   EntryRecords::Storage entries;
   LinkRecords::Storage links;
   UnlinkRecords::Storage unlinks;
+  UnhashedDentryRecords::Storage unhashed_dentries;
   HandleRecords::Storage handles;
   UnsavedFileRecords::Storage unsaved_files;
   ListingRecords::Storage listings;

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/thread_start.h"
@@ -73,6 +74,7 @@ bool Handover::prepare_kernel(const JobThread& gate_thread) {
   if (!close_gate()) return false;
   // Until then, a thread of the daemon may still take a request, or complete a reply.
   wait_for_daemon_threads();
+  end_daemon_truncations();
   hold_received_requests();
   invalidate_nodes();
   hold_requests_during([this] {
@@ -162,7 +164,7 @@ bool Handover::hold_next_request() {
   } else {
     const auto [entry, is_new] = held_requests_.try_emplace(
         get_request_number(header),
-        HeldRequest{header, is_executable(message), is_truncation(message)});
+        HeldRequest{header, is_executable(message), is_truncation(message), is_page_read(message)});
     entry->second.header = header;
     if (is_new && is_truncation(message) && !entry->second.is_executable) {
       changed_nodes_.insert_node(header.nodeid);
@@ -240,6 +242,23 @@ bool Handover::close_gate() {
   });
   if (!is_closed) spdlog::warn("cannot restart the mount daemon: the read gate stays open");
   return is_closed;
+}
+
+// Such a thread waits for the page of a held READ, and would zero the successor's reply.
+void Handover::end_daemon_truncations() {
+  if (is_drained_) return;
+  std::set<NodeId> node_ids;
+  for (const auto& [node_id, history] :
+       RestartState::WriteHistoryRecords(restart_.write_histories).list_records()) {
+    if (history.is_lowering) node_ids.insert(node_id);
+  }
+  const Clock::time_point deadline = Clock::now() + kBlockedStepTimeout;
+  while (!node_ids.empty() && getppid() == resources_.daemon_id && Clock::now() < deadline) {
+    hold_received_requests();
+    fail_held_requests([&](const HeldRequest& request) {
+      return request.is_page_read && node_ids.contains(request.header.nodeid);
+    });
+  }
 }
 
 // A thread that sleeps in the kernel may wait for a held request, and ends after the reply.

@@ -37,6 +37,7 @@ class Handover {
     fuse_in_header header{};
     bool is_executable = false;
     bool is_truncation = false;
+    bool is_page_read = false;
   };
 
   // Keeps observing the pinned pages of a crashed daemon. Returns the links.
@@ -51,6 +52,7 @@ class Handover {
   void invalidate_nodes();
   bool close_gate();
   void wait_for_daemon_threads();
+  void end_daemon_truncations();
 
   const WatchdogResources& resources_;
   const std::function<std::string_view()> read_message_;
