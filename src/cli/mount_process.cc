@@ -243,6 +243,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
           : Result<void>();
   run_task_and_wait(loop, router.withdraw_aborted_changes());
   const Result<void> spool_result = run_task_and_wait(loop, spools.shut_down());
+  if (connection.is_unmounted()) loop.run_and_wait([&] { client.close_all_handles(); });
   Result<void> result = run_task_and_wait(loop, client.shut_down());
   if (result) result = spool_result;
   // From now on the request threads fail every request, so that no invalidation stays blocked.

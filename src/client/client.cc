@@ -159,6 +159,9 @@ struct Client::Components final : SessionListener {
     batcher.handle_session_end(shard_id);
     releaser.handle_session_end(shard_id);
   }
+  Task<> invalidate_sealed_files(ShardId shard_id) override {
+    return kernel_cache.invalidate_sealed_files(shard_id);
+  }
   void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
     kernel_cache.set_lease_deadline(shard_id, deadline);
   }
@@ -717,14 +720,16 @@ Task<Result<void>> Client::sync_directory(InodeId inode_id) {
   co_return check_complete(current.attributes);
 }
 
-Task<Result<void>> Client::sync_all() {
+Task<Result<void>> Client::sync_all(std::function<Task<bool>()> may_discard_result) {
   co_await components_->batcher.end_batches();
   CAPFS_CO_RETURN_IF_ERROR(
       co_await components_->flusher.flush_files(components_->writer.list_written_files()));
   CAPFS_CO_RETURN_IF_ERROR(
       co_await components_->publisher.record_syncs(components_->options.root_inode_id));
   co_await components_->sessions.wait_for_close_reports();
-  if (components_->inodes.take_unreported_loss()) {
+  if (components_->inodes.has_unreported_loss()) {
+    if (!may_discard_result || !co_await may_discard_result())
+      components_->inodes.take_unreported_loss();
     co_return make_error(ErrorCode::kLostWrite,
                          "buffered writes were lost since the previous sync");
   }
@@ -799,6 +804,10 @@ void Client::close(FileHandle handle) {
   if (!inode->is_writer_closed) return;
   components_->writer.handle_last_writer_close(inode);
   inode->changed.notify_all();
+}
+
+void Client::close_all_handles() {
+  while (!components_->open_files.empty()) close(components_->open_files.begin()->first);
 }
 
 Result<std::shared_ptr<void>> Client::subscribe(InodeId inode_id, bool is_directory,

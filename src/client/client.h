@@ -289,8 +289,12 @@ class Client {
   // Returns once all earlier creates in the directory are logged. Fails if it is incomplete.
   Task<Result<void>> sync_directory(InodeId inode_id);
   // Commits every buffered write and batched create, without a call of the KernelCache. Fails with
-  // kNoSpace, or with kLostWrite if any was lost since the previous call or is not yet recovered.
-  Task<Result<void>> sync_all();
+  // kNoSpace, or with kLostWrite if any was lost since the previous report or is not yet recovered.
+  // `may_discard_result` is awaited only for such a loss; if it returns true, the loss stays
+  // unreported.
+  Task<Result<void>> sync_all(std::function<Task<bool>()> may_discard_result = nullptr);
+  // For a mount that the kernel has destroyed, possibly without sending each RELEASE.
+  void close_all_handles();
   // The files whose pages a writable mapping may have changed.
   std::vector<InodeId> list_mapped_inodes() const;
   // Call when the KernelCache has no page of the file. The next commit drops the pages' intent.

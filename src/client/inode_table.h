@@ -68,6 +68,7 @@ class InodeTable {
   void record_loss(CachedInode& inode);
   void forget_loss(InodeId inode_id);
   // Returns true once after any number of calls of record_loss(), also by an earlier client.
+  bool has_unreported_loss() { return get_loss_flag(); }
   bool take_unreported_loss() { return get_loss_flag().exchange(false); }
   // The IDs outlive the release of their inodes.
   const std::set<InodeId>& get_lost_inode_ids() const { return lost_inode_ids_; }

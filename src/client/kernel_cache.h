@@ -42,6 +42,9 @@ class KernelCache {
   // has not finished. Entries may remain if they are unusable until the lease is extended.
   virtual Task<> invalidate_shard(ShardId shard_id) = 0;
 
+  // The shard has another incarnation, in which a sealed file can have other bytes.
+  virtual Task<> invalidate_sealed_files(ShardId /*shard_id*/) { co_return; }
+
   // The session has ended, so the entries that remain in the shard's directories must never become
   // usable again. Must not block.
   virtual void invalidate_entries(ShardId /*shard_id*/) {}

@@ -139,9 +139,12 @@ Task<> Session::open_session() {
       listener_.handle_session_open(shard_id_, handle_);
       co_return;
     }
-    if (has_error(reply, ErrorCode::kPermissionDenied)) {
-      if (!std::exchange(refusal_, reply.error())) spdlog::error("{}", reply.error().message);
+    const bool has_other_incarnation = has_error(reply, ErrorCode::kStaleEpoch);
+    if (has_other_incarnation || has_error(reply, ErrorCode::kPermissionDenied)) {
+      const Error refusal{ErrorCode::kPermissionDenied, reply.error().message};
+      if (!std::exchange(refusal_, refusal)) spdlog::error("{}", refusal.message);
       state_changed_.notify_all();
+      if (has_other_incarnation) co_await listener_.invalidate_sealed_files(shard_id_);
       co_await state_changed_.wait_for(kRefusalRetryDelay);
     } else if (loop_.get_time() >= log_time) {
       log_time = loop_.get_time() + (10 * kOpenFailureLogInterval);
@@ -218,18 +221,23 @@ bool Session::has_unaccepted_close_report() const {
 Task<Result<std::vector<InodeId>>> Session::list_earlier_losses() {
   // The end of that session records its losses.
   CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_predecessor());
+  const uint64_t query_generation = loss_query_generation_;
+  InodeId last_inode_id = 0;
   std::vector<InodeId> inode_ids;
   while (may_have_earlier_losses_) {
     proto::SessionRequest request;
-    request.mutable_list_losses()->set_after_inode_id(inode_ids.empty() ? 0 : inode_ids.back());
+    request.mutable_list_losses()->set_after_inode_id(last_inode_id);
     const auto reply = co_await execute_request(std::move(request));
     if (has_error(reply, ErrorCode::kSessionFenced)) continue;
     CAPFS_CO_RETURN_IF_ERROR(reply);
-    if (reply->lost_inode_ids().empty()) break;
+    if (reply->lost_inode_ids().empty() && reply->last_trashed_loss_id() == 0) break;
     inode_ids.insert(inode_ids.end(), reply->lost_inode_ids().begin(),
                      reply->lost_inode_ids().end());
+    last_inode_id =
+        std::max(inode_ids.empty() ? 0 : inode_ids.back(), reply->last_trashed_loss_id());
   }
-  if (inode_ids.empty()) may_have_earlier_losses_ = false;
+  if (last_inode_id == 0 && query_generation == loss_query_generation_)
+    may_have_earlier_losses_ = false;
   co_return inode_ids;
 }
 

@@ -50,6 +50,8 @@ class SessionListener {
   // As KernelCache::set_lease_deadline() and KernelCache::invalidate_shard().
   virtual void handle_lease_extension(ShardId shard_id, TimePoint deadline) = 0;
   virtual Task<> invalidate_shard(ShardId shard_id) = 0;
+  // As KernelCache::invalidate_sealed_files().
+  virtual Task<> invalidate_sealed_files(ShardId /*shard_id*/) { co_return; }
   // A leader has a newer topology, or no leader answers.
   virtual void request_topology() = 0;
   // The version of the client's cluster map, and a request for a newer one.
@@ -86,8 +88,13 @@ class Session {
   Task<Result<void>> wait_for_posted_requests();
   bool has_unaccepted_close_report() const;
   // Returns the inodes of this shard that are still incomplete after a loss of this mount, if an
-  // earlier process had a session here. Asks the shard until its answer is empty once.
+  // earlier process had a session here, or after resume_loss_queries(). Asks the shard until it has
+  // none, not even in the trash.
   Task<Result<std::vector<InodeId>>> list_earlier_losses();
+  void resume_loss_queries() {
+    may_have_earlier_losses_ = true;
+    ++loss_query_generation_;
+  }
   // Increases when a session ends.
   uint64_t get_generation() const { return generation_; }
   ShardId get_shard() const { return shard_id_; }
@@ -264,6 +271,7 @@ class Session {
   bool is_closed_ = false;
   bool is_previous_session_open_;
   bool may_have_earlier_losses_;
+  uint64_t loss_query_generation_ = 0;
   std::optional<Error> refusal_;  // Of the certificate, since the last session ended.
   uint64_t generation_ = 0;
   uint64_t incarnation_ = 0;

@@ -48,6 +48,8 @@ Task<> AbortBarrier::expire_caches() {
 }
 
 // Saves them before the sessions may be abandoned. Client::shut_down() reports a loss.
-Task<> AbortBarrier::commit_buffered_writes() { std::ignore = co_await client_->sync_all(); }
+Task<> AbortBarrier::commit_buffered_writes() {
+  std::ignore = co_await client_->sync_all([]() -> Task<bool> { co_return true; });
+}
 
 }  // namespace capfs::fuse

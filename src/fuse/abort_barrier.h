@@ -29,6 +29,9 @@ class AbortBarrier final : public KernelCache {
     return inner_.is_waiting_for_application(inode_id);
   }
   Task<> invalidate_shard(ShardId shard_id) override;
+  Task<> invalidate_sealed_files(ShardId shard_id) override {
+    return inner_.invalidate_sealed_files(shard_id);
+  }
   void invalidate_entries(ShardId shard_id) override { inner_.invalidate_entries(shard_id); }
   void observe_name_revoke(InodeId inode_id) override { inner_.observe_name_revoke(inode_id); }
   Task<> follow_move(InodeId directory_id, const std::string* name) override {

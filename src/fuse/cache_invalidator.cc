@@ -83,6 +83,14 @@ bool CacheInvalidator::is_waiting_for_application(InodeId inode_id) const {
   });
 }
 
+Task<> CacheInvalidator::invalidate_sealed_files(ShardId shard_id) {
+  std::vector<Task<>> removals;
+  for (const NodePointer& node : nodes_.get_watched_shard_nodes(shard_id)) {
+    if (node->is_sealed()) removals.push_back(pages_.remove_seal(node));
+  }
+  co_await wait_for_all(loop_, std::move(removals));
+}
+
 void CacheInvalidator::invalidate_entries(ShardId shard_id) {
   entries_.invalidate_shard(shard_id);
   follower_->schedule_process_scan();

@@ -35,6 +35,7 @@ class CacheInvalidator final : public KernelCache {
   Task<> invalidate_inode(InodeId inode_id, CapabilityBits lost_bits) override;
   bool is_waiting_for_application(InodeId inode_id) const override;
   Task<> invalidate_shard(ShardId shard_id) override;
+  Task<> invalidate_sealed_files(ShardId shard_id) override;
   void invalidate_entries(ShardId shard_id) override;
   void observe_name_revoke(InodeId inode_id) override;
   Task<> follow_move(InodeId directory_id, const std::string* name) override;

@@ -388,6 +388,28 @@ TEST_F(BackupTest, ExportDoesNotExpireWhileItsPageWaitsForTheStore) {
   EXPECT_EQ(page.get_result()->body.records().inodes_size(), 2);
 }
 
+TEST_F(BackupTest, ChangeAfterTheFirstViewWaitsForTheLastView) {
+  using Control = proto::ControlExportRequest;
+  start_backed_up_cluster();
+  const auto run_step = [&](ShardId shard_id, Control::Step step) {
+    Control request;
+    request.set_step(step);
+    EXPECT_OK(run(administrator->call_shard<proto::ControlExportResponse>(shard_id, request)));
+  };
+  for (const bool should_resume : {true, false}) {
+    run_step(1, Control::PAUSE);
+    run_step(1, Control::BEGIN);
+    const auto creation = get_writer().start(
+        get_writer().create_path(fmt::format("/1/{}", should_resume), S_IFIFO | 0644));
+    get_world().advance_time(1s);
+    EXPECT_FALSE(creation.is_complete());
+    if (should_resume) run_step(1, Control::RESUME);
+    ASSERT_TRUE(get_world().run_until([&] { return creation.is_complete(); }, 3s));
+    EXPECT_OK(creation.get_result());
+    run_step(1, Control::END);
+  }
+}
+
 Task<> move_file_forever(SimulatedClient* client, std::string name, int* move_count) {
   for (int shard_id = 1;; shard_id = (shard_id % 3) + 1, ++*move_count) {
     EXPECT_OK(co_await client->rename_path(fmt::format("/{}/{}", shard_id, name),

@@ -136,7 +136,6 @@ Task<> LossRecovery::recover_synced_files(SessionTable* sessions, std::vector<Sy
 }
 
 Task<Result<void>> LossRecovery::recover_synced_file(SyncedFile file) {
-  CAPFS_CO_RETURN_IF_ERROR(co_await names_.get_attributes(file.inode_id));
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(file.inode_id));
   proto::RecoverOperation operation;
   operation.set_synced_session_id(file.session_id);

@@ -150,18 +150,26 @@ bool RenamePublisher::may_be_below(const CachedInode& file, InodeId directory_id
 
 Task<Result<bool>> RenamePublisher::confirm_loss(InodeId inode_id) {
   const Result<AttributesResult> current = co_await names_.get_attributes(inode_id);
-  if (!has_error(current, ErrorCode::kStaleInode)) CAPFS_CO_RETURN_IF_ERROR(current);
-  const bool is_incomplete = current && count_visible_links(current->attributes) > 0 &&
-                             !current->attributes.incomplete_ranges().empty();
-  if (!is_incomplete) inodes_.forget_loss(inode_id);
-  co_return is_incomplete;
+  if (!has_error(current, ErrorCode::kStaleInode) &&
+      !has_error(current, ErrorCode::kPermissionDenied)) {
+    CAPFS_CO_RETURN_IF_ERROR(current);
+  }
+  if (current && count_visible_links(current->attributes) > 0 &&
+      !current->attributes.incomplete_ranges().empty()) {
+    co_return true;
+  }
+  // The file may be in the trash, or have a name that this client does not know.
+  sessions_.get_session(get_shard_id(inode_id)).resume_loss_queries();
+  inodes_.forget_loss(inode_id);
+  co_return false;
 }
 
 Task<Result<bool>> RenamePublisher::has_remaining_loss() {
+  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_own_loss());
+  if (has_loss) co_return true;
   CAPFS_CO_ASSIGN_OR_RETURN(const std::set<InodeId> earlier_ids,
                             co_await sessions_.list_earlier_losses());
-  if (!earlier_ids.empty()) co_return true;
-  co_return co_await has_own_loss();
+  co_return !earlier_ids.empty();
 }
 
 Task<Result<bool>> RenamePublisher::has_own_loss() {
@@ -174,9 +182,9 @@ Task<Result<bool>> RenamePublisher::has_own_loss() {
 }
 
 Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_own_loss());
   CAPFS_CO_ASSIGN_OR_RETURN(const std::set<InodeId> earlier_ids,
                             co_await sessions_.list_earlier_losses());
-  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_own_loss());
   if (!has_loss && earlier_ids.empty()) co_return Result<void>();
   const std::set<InodeId>& lost_ids = inodes_.get_lost_inode_ids();
   // The cached names have ended with the session, so only the listings show where a loss is.

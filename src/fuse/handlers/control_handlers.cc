@@ -1,10 +1,12 @@
 #include "fuse/handlers/control_handlers.h"
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <sstream>
 
+#include "fuse/caller/process_inspection.h"
 #include "fuse/handlers/caller_rights.h"
 #include "protocol/quota.pb.h"
 #include "protocol/subscription.pb.h"
@@ -14,6 +16,22 @@ namespace capfs::fuse {
 namespace {
 
 constexpr size_t kMaxSnapshotCount = 64;
+
+// sync(), a remount and an unmount also send SYNCFS. A hidden caller counts as one of syncfs(),
+// which would otherwise fail for ever.
+bool discards_sync_result(uint32_t thread_id) {
+  constexpr int64_t kI386Syncfs = 344;
+  const std::optional<SystemCall> call = read_system_call(thread_id, /*timeout=*/1s);
+  return call && call->number != SYS_syncfs && call->raw_number != kI386Syncfs;
+}
+
+Task<bool> may_discard_sync_result(EventLoop* loop, const Request* request) {
+  const uint32_t thread_id = request->get_header().pid;
+  const bool is_discarded = co_await run_offloaded(
+      *loop, WorkKind::kDisk, [thread_id] { return discards_sync_result(thread_id); });
+  // A killed caller has got its answer already.
+  co_return is_discarded || request->is_answered();
+}
 
 template <typename Message>
 Message parse_message(const std::string& input) {
@@ -237,7 +255,7 @@ HandlerTask ControlHandlers::subscribe(Request* request, InodeId directory_id, u
   co_return {};
 }
 
-HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer /*node*/) {
+HandlerTask ControlHandlers::sync_file_system(Request* request, NodePointer /*node*/) {
   const Result<void> spool_result = co_await context_.spools.save_all_files();
   // The kernel only starts the write-back of dirty mapped pages.
   for (const InodeId inode_id : context_.client.list_mapped_inodes()) {
@@ -246,7 +264,8 @@ HandlerTask ControlHandlers::sync_file_system(Request* /*request*/, NodePointer 
     }
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(std::nullopt));
-  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync_all());
+  CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync_all(
+      std::bind_front(may_discard_sync_result, &context_.loop, request)));
   context_.recorder.update_all_files();
   co_return spool_result;
 }

@@ -198,6 +198,13 @@ Task<Result<void>> Authorizer::check_inode(const AccessScope* scope, SessionId s
   proto::SessionRequest::AuthorizedFile& file = *request->add_authorized_files();
   file.set_inode_id(inode_id);
   file.set_lost_link_count(inode.link_record().lost_link_count());
+  // A new daemon knows no link of the file that its predecessor had synced.
+  if (const Session* session = state_.get_tables().sessions.find(session_id);
+      session != nullptr && inode.lost_session_id() != 0 &&
+      request->recover().synced_session_id() == inode.lost_session_id() &&
+      std::ranges::count(inode.lost_mount_ids(), session->identity.mount_id()) > 0) {
+    co_return {};
+  }
   if (count_visible_links(inode) > 0) co_return co_await check_links(scope, &inode, request);
   if (request->has_link() || !state_.get_tables().capabilities.find_holder(session_id, inode_id)) {
     co_return make_file_refusal(*scope, inode);

@@ -153,6 +153,7 @@ void ShardExporter::end_term() {
 }
 
 void ShardExporter::end_export() {
+  leader_.suspend_proposals(false);
   gate_task_.cancel_all();
   export_.reset();
   store_.close_view();
@@ -200,6 +201,17 @@ Task<Result<void>> ShardExporter::pause_decisions(uint64_t backup_id) {
   while (true) {
     CAPFS_CO_ASSIGN_OR_RETURN(const Export* const current, get_export(backup_id));
     if (current->is_paused) co_return {};
+    co_await sleep_for(context_.get_loop(), kPollInterval);
+  }
+}
+
+// No shard resumes before the last has opened its view, so all views have the state of that moment.
+Task<Result<void>> ShardExporter::suspend_changes(uint64_t backup_id) {
+  while (true) {
+    CAPFS_CO_ASSIGN_OR_RETURN(const Export* const current, get_export(backup_id));
+    if (!current->is_paused || current->counters) co_return {};
+    leader_.suspend_proposals(true);
+    if (!leader_.has_unapplied_commands()) co_return {};
     co_await sleep_for(context_.get_loop(), kPollInterval);
   }
 }
@@ -253,6 +265,9 @@ Task<Result<proto::ControlExportResponse>> ShardExporter::control_export(Request
     CAPFS_CO_RETURN_IF_ERROR(co_await pause_decisions(request.backup_id()));
     co_return response;
   }
+  if (request.step() == Control::BEGIN) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await suspend_changes(request.backup_id()));
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(Export* const current, get_export(request.backup_id()));
   if (request.step() == Control::BEGIN && current->is_paused && !current->counters) {
     if (request.holds_chunks()) {
@@ -264,6 +279,7 @@ Task<Result<proto::ControlExportResponse>> ShardExporter::control_export(Request
   if (!current->counters) co_return make_interruption_error(context_.get_shard_id());
   *response.mutable_counters() = *current->counters;
   if (request.step() == Control::RESUME) {
+    leader_.suspend_proposals(false);
     gate_task_.cancel_all();
     current->has_resumed = true;
     current->deadline = context_.get_loop().get_time() + kIdleTimeout;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/backup/retaining_store.h"
+#include "metadata/files/leader/session_leader.h"
 #include "metadata/files/state_machine/file_state.h"
 #include "metadata/replica/replicated_service.h"
 #include "protocol/administration.pb.h"
@@ -12,8 +13,9 @@ namespace capfs::files {
 class ShardExporter {
  public:
   // `store` is the one that `state` uses.
-  ShardExporter(ReplicaContext& context, const FileState& state, RetainingStore& store)
-      : context_(context), state_(state), store_(store) {}
+  ShardExporter(ReplicaContext& context, const FileState& state, SessionLeader& leader,
+                RetainingStore& store)
+      : context_(context), state_(state), leader_(leader), store_(store) {}
 
   // `decision_gate` is that of the term's TransactionCoordinator, and must live until end_term().
   void start_term(Semaphore& decision_gate);
@@ -36,6 +38,7 @@ class ShardExporter {
   };
 
   Task<Result<void>> pause_decisions(uint64_t backup_id);
+  Task<Result<void>> suspend_changes(uint64_t backup_id);
   Task<> hold_decision_gate();
   Task<> expire_exports();
   Result<proto::ReadExportResponse> read_page(const proto::ReadExportRequest& request);
@@ -46,6 +49,7 @@ class ShardExporter {
 
   ReplicaContext& context_;
   const FileState& state_;
+  SessionLeader& leader_;
   RetainingStore& store_;
   Semaphore* decision_gate_ = nullptr;  // Null outside a term.
   std::unique_ptr<Export> export_;

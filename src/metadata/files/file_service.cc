@@ -193,7 +193,7 @@ class FileService : public ReplicatedService {
     if (differ(request.incarnation(), context_.get_incarnation()) ||
         differ(request.root_incarnation(), context_.get_config().root_incarnation)) {
       co_return make_error(
-          ErrorCode::kPermissionDenied,
+          ErrorCode::kStaleEpoch,
           "the file system was restored or created again since this mount; mount it again");
     }
     if (state_.get_tables().totals.administration().is_restoring()) {
@@ -407,7 +407,7 @@ class FileService : public ReplicatedService {
   SubscriptionServer subscriptions_{context_, state_, leader_, participant_, authorizer_};
   QuotaService quotas_{context_, state_, leader_, participant_, authorizer_};
   ShardAdministration administration_{context_, state_, leader_};
-  ShardExporter exporter_{context_, state_, store_};
+  ShardExporter exporter_{context_, state_, leader_, store_};
   ShardInspector inspector_{context_, state_, leader_};
 };
 

@@ -65,6 +65,7 @@ class ProposalQueue {
     size_t cost = 0;  // Of the steps, in lookups.
     bool has_full_budget = false;
   };
+  bool has_unapplied_commands() const { return !proposals_.empty(); }
   bool can_build_batch() const { return can_propose_steps() || can_propose_end(0); }
   // Returns the oldest steps, without the requests that must be held until a renewal.
   Batch build_batch(const LeaseTracker& leases, const ClusterConfig& config) const;

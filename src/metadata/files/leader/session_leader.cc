@@ -550,10 +550,16 @@ void SessionLeader::queue_evictions() {
   }
 }
 
+void SessionLeader::suspend_proposals(bool is_suspended) {
+  are_proposals_suspended_ = is_suspended;
+  proposals_queued_.notify_all();
+}
+
 // Resumes one callback after the first arrival, so a batch has what arrived in one loop iteration.
 Task<> SessionLeader::run_proposals() {
   while (true) {
-    while (!term_ || !term_->proposals.can_build_batch()) co_await proposals_queued_.wait();
+    while (!term_ || are_proposals_suspended_ || !term_->proposals.can_build_batch())
+      co_await proposals_queued_.wait();
     if (const Duration delay = term_->proposals.get_batching_delay(context_.get_loop().get_time());
         delay > 0s) {
       co_await sleep_for(context_.get_loop(), delay);

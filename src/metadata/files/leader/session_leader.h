@@ -56,6 +56,10 @@ class SessionLeader {
     exhausted_quota_ids_ = std::move(quota_ids);
   }
 
+  // While they are suspended, steps stay queued, and renewals continue.
+  void suspend_proposals(bool is_suspended);
+  bool has_unapplied_commands() const { return term_ && term_->proposals.has_unapplied_commands(); }
+
   // Lets an open session's lease run out. Returns false if it was not renewable.
   bool stop_renewals(SessionId session_id);
 
@@ -137,6 +141,7 @@ class SessionLeader {
   Duration lease_duration_;
   RenewalRelay renewal_relay_;
   std::optional<Term> term_;
+  bool are_proposals_suspended_ = false;
   TimePoint term_end_time_ = TimePoint::min();
   TimePoint overdue_notice_time_ = TimePoint::min();
   uint64_t ended_term_count_ = 0;

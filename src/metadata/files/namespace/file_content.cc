@@ -139,10 +139,9 @@ void track_unsynced_holes(const proto::CommitOperation& commit, uint64_t old_siz
   }
   const bool is_dense = inode.allocated_bytes() == inode.size() && !inode.has_detached_segments();
   if (is_dense || inode.unsynced_hole_offset() >= old_size) inode.clear_unsynced_hole_offset();
-  if (!inode.has_unsynced_hole_offset() && inode.size() > old_size &&
-      !appended_ranges.contains(old_size, inode.size())) {
-    inode.set_unsynced_hole_offset(old_size);
-  }
+  if (inode.size() <= old_size || appended_ranges.contains(old_size, inode.size())) return;
+  if (!inode.has_unsynced_hole_offset()) inode.set_unsynced_hole_offset(old_size);
+  inode.clear_is_synced();
 }
 
 }  // namespace

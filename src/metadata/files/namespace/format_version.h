@@ -46,6 +46,8 @@ enum class CommandFeature : uint8_t {
   kUnsyncedHoles = 7,
   // The end of its creator's session makes the end of an OPEN write-once file incomplete.
   kUnfinishedWriteOnceFiles = 7,
+  // A file keeps its Attributes::lost_mount_ids in the trash.
+  kTrashedLosses = 7,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

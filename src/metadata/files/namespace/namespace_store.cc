@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "metadata/files/namespace/format_version.h"
 #include "metadata/files/namespace/quota_accounting.h"
 #include "metadata/files/namespace/record_keys.h"
 #include "protocol/quota.h"
@@ -101,8 +102,10 @@ InodeId NamespaceStore::allocate_name_id() {
 }
 
 void NamespaceStore::put_inode(const proto::Attributes& inode) {
-  if (!inode.lost_mount_ids().empty() &&
-      (inode.incomplete_ranges().empty() || count_visible_links(inode) == 0)) {
+  const uint32_t link_count = has_feature(format_version_, CommandFeature::kTrashedLosses)
+                                  ? inode.link_count()
+                                  : count_visible_links(inode);
+  if (!inode.lost_mount_ids().empty() && (inode.incomplete_ranges().empty() || link_count == 0)) {
     for (const uint64_t mount_id : inode.lost_mount_ids()) {
       store_.erase(make_key(Table::kMountLosses, {mount_id, inode.inode_id()}));
     }

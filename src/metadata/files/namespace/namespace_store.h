@@ -41,6 +41,7 @@ class NamespaceStore final : public NamespaceView {
 
   // That of the current command.
   WorkBudget& get_work_budget() { return work_budget_; }
+  void set_format_version(uint32_t format_version) { format_version_ = format_version; }
 
   // On the first call, creates the root directory if this is its shard.
   void initialize(const proto::FileTime& time);
@@ -178,6 +179,7 @@ class NamespaceStore final : public NamespaceView {
   absl::btree_set<InodeId> orphan_ids_;
   GarbageLog garbage_log_;
   WorkBudget work_budget_;
+  uint32_t format_version_ = 0;
 };
 
 // The work of writing or erasing the record of `segment` and those of both chunk tables.

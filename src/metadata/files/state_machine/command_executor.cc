@@ -10,6 +10,7 @@
 #include "metadata/files/state_machine/sibling_grants.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/trash.h"
 #include "protocol/unlogged_grants.h"
 #include "protocol/write_once.h"
 
@@ -42,12 +43,21 @@ proto::OperationReply make_inode_reply(proto::InodeReport report) {
 
 proto::OperationReply list_losses(const NamespaceStore& store, const Session& session,
                                   const proto::ListLossesOperation& operation) {
-  constexpr int kMaxPageInodeCount = 1024;
+  constexpr size_t kMaxPageInodeCount = 1024;
   proto::OperationReply reply;
+  std::vector<InodeId> inode_ids;
   store.scan_losses(session.identity.mount_id(), operation.after_inode_id(), [&](InodeId inode_id) {
-    reply.add_lost_inode_ids(inode_id);
-    return reply.lost_inode_ids_size() < kMaxPageInodeCount;
+    inode_ids.push_back(inode_id);
+    return inode_ids.size() < kMaxPageInodeCount;
   });
+  for (const InodeId inode_id : inode_ids) {
+    const Result<proto::Attributes> inode = store.get_inode(inode_id);
+    if (inode && count_visible_links(*inode) == 0) {
+      reply.set_last_trashed_loss_id(inode_id);
+    } else {
+      reply.add_lost_inode_ids(inode_id);
+    }
+  }
   return reply;
 }
 

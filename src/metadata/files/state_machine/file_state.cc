@@ -75,6 +75,7 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
   CAPFS_ASSIGN_OR_RETURN(const auto command, parse_versioned<proto::FileCommand>(command_bytes));
   // No system clock is before 1970, and make_file_time() overflows for the lowest values.
   const proto::FileTime time = make_file_time(std::max<int64_t>(wall_time_ns, 0));
+  namespace_.set_format_version(command.format_version());
   namespace_.initialize(time);
   tables_.directory_changes.advance_clock(wall_time_ns);
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
