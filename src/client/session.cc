@@ -109,6 +109,7 @@ Task<> Session::run_sessions() {
     co_await stop_serving();
     proto::CloseSessionRequest request;
     *request.mutable_session() = handle_;
+    request.set_has_reported_uses(listener_.has_reported_uses(shard_id_));
     co_await close_session(std::move(request));
     handle_.Clear();
     state_changed_.notify_all();
@@ -122,6 +123,7 @@ Task<> Session::open_session() {
   request.set_key(loop_.generate_random());
   request.set_client_name(client_name_);
   request.set_mount_id(mount_id_);
+  request.set_reports_uses(listener_.reports_uses());
   Backoff backoff = make_backoff();
   Duration timeout = kMinOpenTimeout;
   TimePoint log_time = loop_.get_time() + kOpenFailureLogInterval;

@@ -57,6 +57,9 @@ class SessionListener {
   // The version of the client's cluster map, and a request for a newer one.
   virtual uint64_t get_map_version() const = 0;
   virtual void request_cluster_map() = 0;
+  // As OpenSessionRequest::reports_uses and CloseSessionRequest::has_reported_uses.
+  virtual bool reports_uses() const { return false; }
+  virtual bool has_reported_uses(ShardId /*shard_id*/) const { return false; }
   // Called with each renewal. The IDs are in ascending order.
   virtual void handle_exhausted_quotas(ShardId /*shard_id*/, std::span<const InodeId> /*ids*/) {}
 };

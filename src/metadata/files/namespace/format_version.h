@@ -40,6 +40,8 @@ enum class CommandFeature : uint8_t {
   kRetentionReviews = 7,
   // Changes of entries maintain Attributes::link_record.
   kLinkRecords = 7,
+  // Commands maintain FileServiceTotals::use_losses.
+  kUseLosses = 7,
   // A change of a directory's mode or owner waits for the transactions on its entries.
   kOrderedPermissionChanges = 7,
   // A commit maintains Attributes::unsynced_hole_offset and Attributes::size_before_flush.
