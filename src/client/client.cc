@@ -363,6 +363,10 @@ Task<Result<DirectoryPage>> Client::read_trash(InodeId directory_id, std::string
   return components_->names.read_trash(directory_id, std::move(after_name));
 }
 
+Task<Result<proto::DirectoryPolicy>> Client::read_policy(InodeId directory_id) {
+  return components_->names.read_policy(directory_id);
+}
+
 Task<Result<void>> Client::change_trash(proto::TrashOperation operation) {
   return components_->names.change_trash(std::move(operation));
 }

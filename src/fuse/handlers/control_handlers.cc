@@ -203,9 +203,8 @@ HandlerTask ControlHandlers::recover_file(Request* request, InodeId inode_id,
 }
 
 HandlerTask ControlHandlers::get_policy(Request* request, InodeId inode_id) const {
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult directory,
-                            co_await context_.client.get_attributes(inode_id));
-  const proto::DirectoryPolicy& policy = directory.attributes.policy();
+  CAPFS_CO_ASSIGN_OR_RETURN(const proto::DirectoryPolicy policy,
+                            co_await context_.client.read_policy(inode_id));
   const PolicyMessage message{.is_write_once = policy.is_write_once() ? 1U : 0U,
                               .trash_retention_seconds = policy.trash_retention_seconds()};
   request->reply(fuse_reply_ioctl, 0, &message, sizeof(message));
