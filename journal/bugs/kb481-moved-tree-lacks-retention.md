@@ -19,4 +19,4 @@ A removal could still overtake the scan, and was then final. An audit, run by a 
 The review first seemed to need only the directory's policy after the scan. But no scan enters a directory that was removed meanwhile, so it reads the ancestors, and from the top, so as not to cross the scan.
 
 The cost: a move that raises a retention takes two more log entries on each shard, and waits while any shard is unavailable. Until the scans end, each removal in the cluster makes a trash entry, which is purged within about a second.
-`tests/reproductions/moved_tree_escapes_trash_retention.py`, also with `CASE=paused`, and `TrashTest.RemovalThatOvertakesTheScanIsKeptOnlyBelowTheRetention` show it.
+`tests/reproductions/moved_tree_escapes_trash_retention.py`, also with `CASE=paused`, `moved_trees_are_restorable_at_once.py` and `TrashTest.RemovalThatOvertakesTheScanIsKeptOnlyBelowTheRetention` show it.
