@@ -18,4 +18,4 @@ At the end of the call, the kernel's size counts as unknown, the write's end cou
 
 **Cost.** In this race, a page read of the file's end waits for the fault, and fails after 30 s. Each direct write updates a record in shared memory.
 
-**Tests.** `short_write_misplaces_later_append.py` and `short_write_raises_size_late.py`. The model kernel has no write of several requests, so it does not show this.
+**Tests.** `short_write_misplaces_later_append.py`, also with `CASE=crash`, and `short_write_raises_size_late.py`. The model kernel has no write of several requests, so it does not show this.

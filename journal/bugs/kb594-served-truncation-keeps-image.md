@@ -8,4 +8,4 @@
 
 **Fix.** `InodeTable::observe_version()` is now the one place that counts versions and tells the mount, for reports, for this truncation and [after a restart](kb631-image-versions-across-restarts.md). No other option was tried, and it costs nothing.
 
-**Test.** `served_truncation_keeps_image_attached.py`.
+**Tests.** `served_truncation_keeps_image_attached.py` and `FullServersTest.TruncationByOtherClientFailsAPinnedHandle`.

@@ -12,4 +12,4 @@ Adding the missing calls to the three handlers was not done, because the next ha
 
 **Cost.** Each commit updates the records of the file's handles, in shared memory.
 
-**Tests.** `descriptor_from_before_takeover_fails_as_image.py`, `resized_image_fails_after_restart.py` and `restart_keeps_images.py`.
+**Tests.** `descriptor_from_before_takeover_fails_as_image.py`, `resized_image_fails_after_restart.py`, `restart_keeps_images.py` and `InheritanceTest.RestoredHandleIsOutdated…`.

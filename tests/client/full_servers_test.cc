@@ -97,6 +97,15 @@ TEST_F(FullServersTest, OtherClientTruncatesFileBehindRevokeOfReader) {
   EXPECT_OK(sync_file(writer, handle));
 }
 
+TEST_F(FullServersTest, TruncationByOtherClientFailsAPinnedHandle) {
+  get_writer().get_client().pin_version(handle);
+  EXPECT_OK(get_reader().run(get_reader().truncate_path("/file", 0)));
+  // Until the writer has the reply to its commit, a read gets the kNoSpace of its flush.
+  EXPECT_FALSE(get_writer().run(get_writer().read_range(handle, 0, 1)).has_value());
+  get_world().advance_time(1s);
+  EXPECT_ERROR(get_writer().run(get_writer().read_range(handle, 0, 1)), ErrorCode::kIoError);
+}
+
 TEST_F(FullServersTest, TruncationByOtherClientKeepsEarlierBufferedBytes) {
   data.resize(80 * kKiB);
   EXPECT_OK(get_reader().run(get_reader().truncate_path("/file", data.size())));

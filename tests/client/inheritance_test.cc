@@ -87,6 +87,21 @@ TEST_F(InheritanceTest, FileThatIsRemovedDuringTheReplacementStays) {
   EXPECT_TRUE(has_content(read_handle(handle), "old"));
 }
 
+TEST_F(InheritanceTest, RestoredHandleIsOutdatedOnlyByAnotherClientsChange) {
+  const std::string changed_path = "/1/changed";
+  save_file(get_writer(), changed_path, "old");
+  const FileHandle unchanged = add_handle(path, /*is_writable=*/false);
+  const FileHandle changed = add_handle(changed_path, /*is_writable=*/false);
+  for (RestoredHandle& handle : handles)
+    handle.data_version = get_reader().get_client().get_pinned_version(handle.handle);
+  save_file(get_writer(), changed_path, "new");
+  start_successor();
+  for (const FileHandle handle : {unchanged, changed})
+    get_reader().get_client().pin_version(handle);
+  EXPECT_TRUE(has_content(read_handle(unchanged), "old"));
+  EXPECT_ERROR(read_handle(changed), ErrorCode::kIoError);
+}
+
 TEST_F(InheritanceTest, RunningProgramRefusesAWaitingWriter) {
   const FileHandle handle = add_handle(path, /*is_writable=*/false, /*is_program=*/true);
   get_reader().get_process().crash();

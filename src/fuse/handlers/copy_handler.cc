@@ -53,7 +53,8 @@ HandlerTask CopyHandler::copy_range(Request* request, NodePointer source, NodeId
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, copy.offset + copy.size));
   CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await context_.client.copy_range(copy));
   const uint64_t end_offset = copy.offset + size;
-  AnsweredCall call{.thread_id = thread_id, .has_hidden_zeroing = true, .copy_offset = copy.offset};
+  AnsweredCall call{.thread_id = thread_id, .has_hidden_zeroing = true};
+  if (size > 0) call.copy_offset = copy.offset;
   // The range can have pages only after a size update that was running when the request arrived.
   if (state.size > copy.offset) call.zeroed_bytes = make_page_range(copy.offset, size);
   co_return co_await context_.sizes.answer_write(
