@@ -13,4 +13,4 @@ There were two causes, and both are fixed:
 
 If the file itself still has a revoked certificate at the crash, calls give `EACCES` until it is renewed, and a mounted image fails for good.
 
-`restart_uses_superseded_certificate.py` shows the first cause.
+`restart_uses_superseded_certificate.py` shows the first cause, and `restart_with_refused_certificate.py` the second.

@@ -65,6 +65,8 @@ class EntryCache {
   void set_unhashed_record_handler(std::function<void(NodeId, bool)> handler) {
     unhashed_record_handler_ = std::move(handler);
   }
+  // Call for each directory of an earlier daemon.
+  void assume_running_rename(NodeId node_id) { renaming_directories_.insert(node_id); }
   // Returns the previous value.
   bool set_has_unhashed_dentry(NodeId node_id, bool has_dentry);
   // Starts to expire a name that a crashed daemon has cached, and fences its directory meanwhile.

@@ -50,7 +50,7 @@ class ControlHandlers {
   TrashHandlers& trash_;
   WriteTokens write_tokens_;
   std::map<uint64_t, std::shared_ptr<void>> subscriptions_;  // By directory handle.
-  uint64_t last_snapshot_id_ = 0;
+  uint64_t last_snapshot_id_ = context_.recorder.get_handle_base();
   std::map<uint64_t, std::string> snapshots_;  // Those that are partly read.
 };
 

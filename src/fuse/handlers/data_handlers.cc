@@ -292,6 +292,7 @@ HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteR
   co_await apply_late_zeroing(&context_, node, &write);
   if (ImageGuard::has_erofs_superblock(write.offset, {write.data})) {
     node->has_had_erofs_superblock = true;
+    context_.nodes.record_node(*node);
   }
   // Another copy of a resent request may have been answered, and followed by newer bytes. The
   // kernel takes only one reply, so a successful one proves that this has not happened.

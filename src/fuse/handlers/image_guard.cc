@@ -153,6 +153,7 @@ Task<> ImageGuard::inspect_superblock_read(NodePointer node, FileHandle handle,
                                            uint32_t thread_id) {
   // A mount that has opened the file before may find a cached superblock without a request.
   const bool were_openers_inspected = std::exchange(node->has_had_erofs_superblock, true);
+  context_.nodes.record_node(*node);
   for (const auto& [other_handle, state] : list_handles(node->id)) {
     if ((state.flags & O_ACCMODE) != O_RDONLY) continue;
     if (other_handle != handle && were_openers_inspected) continue;

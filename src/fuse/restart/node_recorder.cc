@@ -39,13 +39,17 @@ NodeRecorder::~NodeRecorder() {
 }
 
 void NodeRecorder::restore_nodes() {
-  for (const auto& [node_id, record] : node_records_.list_records()) {
+  const auto node_records = node_records_.list_records();
+  if (!node_records.empty()) entries_.assume_running_rename(FUSE_ROOT_ID);
+  for (const auto& [node_id, record] : node_records) {
     proto::Attributes attributes;
     attributes.set_inode_id(record.inode_id);
     attributes.set_mode(record.mode);
     attributes.set_size(record.size);
     Node& node = nodes_.restore_node(node_id, attributes, record.is_shared);
     node.lookup_count = record.lookup_count;
+    node.has_had_erofs_superblock = record.has_had_erofs_superblock;
+    if (S_ISDIR(record.mode)) entries_.assume_running_rename(node_id);
     node.pages.sealed_version = record.sealed_version;
     if (const WriteHistory* history = history_records_.find_record(node_id)) {
       node.size_state.restore_history(*history);
@@ -126,6 +130,7 @@ void NodeRecorder::record_node(const Node& node, uint64_t lookup_count) {
                           .size = node.size_state.size,
                           .mode = node.permissions.mode,
                           .is_shared = node.is_shared(),
+                          .has_had_erofs_superblock = node.has_had_erofs_superblock,
                           .sealed_version = node.pages.sealed_version};
   const NodeRecord* old_record = node_records_.find_record(node.id);
   if (old_record == nullptr || *old_record != record) node_records_.put_record(node.id, record);

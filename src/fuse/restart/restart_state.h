@@ -44,6 +44,7 @@ struct NodeRecord {
   uint64_t size = 0;
   uint32_t mode = 0;
   bool is_shared = false;
+  bool has_had_erofs_superblock = false;
   std::optional<SealedVersion> sealed_version;
 };
 
