@@ -12,5 +12,9 @@ The restore undid every removal of the last hour.
 By default the restore takes only the removals of the process that removed the directory or, for an existing directory, of the last removing process. It prints how many it has left, and `--within` restores those too.
 The cost is two reads of `/proc` on another thread for each `unlink` and `rmdir`.
 
-One case remains: a process that commits and then removes the tree itself. The same holds for callers that the daemon cannot see in `/proc`, and for the entries of 0.5.0.
-`tests/reproductions/trash_restore_rolls_back_sqlite_commit.py` shows the bug, also with `CASE=content`.
+That still revived the journal if one process committed and then removed the tree itself, and a database that kept running was the last removing process of its directory.
+A recursive removal lists what it removes, whereas a journal comes and goes unlisted. So the mount marks a file that the creating thread removes before any listing, and the restore skips it.
+A program that removes its own files by name, and then their directory, lists nothing, so there they do return. Testing for an open descriptor of the directory was rejected: some libraries close it before they remove.
+
+What remains: callers that the daemon cannot see in `/proc`, the entries of 0.5.0, and a journal of the removing process itself that some listing has had.
+`tests/reproductions/trash_restore_rolls_back_sqlite_commit.py` shows the bug, also with `CASE=content` and `CASE=process`.

@@ -213,12 +213,26 @@ Result<void> restore_version(const Selection& selection, const TrashOptions& opt
   return parent.restore_entries(restores, totals);
 }
 
+// Returns the process key of the last removal. A program may have removed its journal after the
+// removal that is to be undone, so a temporary file counts only if the period has nothing else.
+uint64_t find_last_remover(const std::vector<EntryGroup>& groups, uint64_t earliest_removal_ns) {
+  std::tuple<bool, uint64_t, uint64_t> last_removal;
+  for (const EntryGroup& group : groups) {
+    for (const proto::DirectoryEntry& entry : group.entries) {
+      const uint64_t removal_ns = get_removal_time_ns(entry.name());
+      if (removal_ns < earliest_removal_ns) continue;
+      last_removal = std::max(last_removal,
+                              {!is_temporary_file(entry), removal_ns, entry.trash().process_key()});
+    }
+  }
+  return std::get<2>(last_removal);
+}
+
 // Restores the newest version of each absent name, by default only of those that the last removing
 // process took.
 Result<void> restore_descendants(const Selection& selection, const TrashOptions& options,
                                  proto::TrashCommandResult& totals) {
   uint64_t last_removal_ns = 0;
-  uint64_t last_process_key = 0;
   std::vector<EntryGroup> groups;
   for (const EntryGroup& group : selection.descendants) {
     Entries& newest_entries = groups.emplace_back(group.directory_path).entries;
@@ -228,17 +242,17 @@ Result<void> restore_descendants(const Selection& selection, const TrashOptions&
           entry->trash().state() != TrashRecord::PURGING &&
           is_absent(get_original_path(group, *entry))) {
         newest_entries.push_back(*entry);
-        if (get_removal_time_ns(entry->name()) < last_removal_ns) continue;
-        last_removal_ns = get_removal_time_ns(entry->name());
-        last_process_key = entry->trash().process_key();
+        last_removal_ns = std::max(last_removal_ns, get_removal_time_ns(entry->name()));
       }
     }
   }
+  const proto::TrashCommand::Restores period = make_restores(last_removal_ns, options);
+  const uint64_t process_key = find_last_remover(groups, period.earliest_removal_ns());
   for (const EntryGroup& group : groups) {
-    proto::TrashCommand::Restores restores = make_restores(last_removal_ns, options);
+    proto::TrashCommand::Restores restores = period;
     for (const proto::DirectoryEntry& entry : group.entries) {
       if (get_removal_time_ns(entry.name()) < restores.earliest_removal_ns()) continue;
-      if (restores.includes_other_processes() || entry.trash().process_key() == last_process_key) {
+      if (restores.includes_other_processes() || is_same_removal(entry, process_key)) {
         *restores.add_entries() = make_restore(entry, get_original_name(entry.name()));
       } else {
         totals.set_skipped_count(totals.skipped_count() + 1);
@@ -263,7 +277,7 @@ Result<void> run_restore(const TrashOptions& options) {
   fmt::print(stderr, "Restored {} trash entries.\n", totals.restored_count());
   if (totals.skipped_count() > 0) {
     fmt::print(stderr,
-               "Entries that other processes had removed stay in the trash: {}. To restore them "
+               "Entries of other removals stay in the trash: {}. To restore them "
                "too, repeat the command with --within 1h.\n",
                totals.skipped_count());
   }

@@ -182,7 +182,7 @@ Task<Result<void>> TrashManager::restore_children(proto::DirectoryEntry director
         continue;
       }
       // A program that removes its journal or lock file relies on its absence.
-      if (!includes_other_processes_ && record.process_key() != directory.trash().process_key()) {
+      if (!includes_other_processes_ && !is_same_removal(entry, directory.trash().process_key())) {
         ++skipped_count_;
         continue;
       }

@@ -1,5 +1,7 @@
 #include "protocol/trash.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -20,6 +22,15 @@ uint64_t get_removal_time_ns(std::string_view trash_name) {
   uint64_t time_ns = 0;
   std::from_chars(end - kTrashTimeLength, end, time_ns, /*base=*/16);
   return time_ns;
+}
+
+bool is_temporary_file(const proto::DirectoryEntry& entry) {
+  return !S_ISDIR(entry.type()) && (entry.trash().process_key() & kUnlistedRemovalBit) != 0;
+}
+
+bool is_same_removal(const proto::DirectoryEntry& entry, uint64_t process_key) {
+  return ((entry.trash().process_key() ^ process_key) & ~kUnlistedRemovalBit) == 0 &&
+         (!is_temporary_file(entry) || (process_key & kUnlistedRemovalBit) != 0);
 }
 
 uint64_t get_due_time_ns(const proto::DirectoryEntry& entry) {

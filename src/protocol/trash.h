@@ -18,6 +18,10 @@ inline constexpr int kMaxRemoverGroupCount = 256;
 inline constexpr size_t kTrashTimeLength = 16;
 inline constexpr size_t kMaxTrashNameLength = kMaxNameLength + 2 + kTrashTimeLength;
 
+// Part of a `process_key`. On a file: its creator has removed it, and no listing has had it, as
+// with a journal. On a directory: its remover was not the last to list it.
+inline constexpr uint64_t kUnlistedRemovalBit = 1;
+
 inline bool is_trash_name(std::string_view name) { return name.starts_with('\0'); }
 
 // The common prefix of all trash names of `name`, which sort by their time.
@@ -26,6 +30,11 @@ std::string make_trash_name(std::string_view name, uint64_t removal_time_ns);
 // Both require the name of a trash entry.
 std::string_view get_original_name(std::string_view trash_name);
 uint64_t get_removal_time_ns(std::string_view trash_name);
+
+// True for a non-directory with kUnlistedRemovalBit.
+bool is_temporary_file(const proto::DirectoryEntry& entry);
+// True if a restore that undoes the removal with `process_key` also returns the trash entry.
+bool is_same_removal(const proto::DirectoryEntry& entry, uint64_t process_key);
 
 // The time at which the leader next handles a trash entry: its review, or else its expiry.
 uint64_t get_due_time_ns(const proto::DirectoryEntry& entry);

@@ -3,11 +3,13 @@
 
 SQLite commits three rows with synchronous=FULL, in a directory with a trash retention. After `rm -rf` and `capfs trash restore`,
 the directory must have its former names, and the database all three rows. With WITHOUT_TRIGGER=1, `capfs remove` removes the tree.
-With CASE=content, `rm` takes only the directory's content.
+With CASE=content, `rm` takes only the directory's content, and with CASE=process, the process that has committed removes the tree.
 """
+# Variant: CASE=process
 # Variant: CASE=content
 import contextlib
 import os
+import shutil
 import sqlite3
 
 from harness import CAPFS, compare_values, run_command, run_reproduction
@@ -31,7 +33,10 @@ def check_behavior(cluster):
             connection.execute("insert into results values (?)", (value,))
     expected = get_state(other_view)
     paths = directory.iterdir() if os.environ.get("CASE") == "content" else [directory]
-    run_command(*((CAPFS, "remove") if os.environ.get("WITHOUT_TRIGGER") else ("rm", "-rf")), *paths)
+    if os.environ.get("CASE") == "process":
+        shutil.rmtree(directory)
+    else:
+        run_command(*((CAPFS, "remove") if os.environ.get("WITHOUT_TRIGGER") else ("rm", "-rf")), *paths)
     run_command(CAPFS, "trash", "restore", directory)
     return compare_values(expected, get_state(other_view))
 

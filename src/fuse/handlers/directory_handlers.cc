@@ -75,6 +75,7 @@ HandlerTask DirectoryHandlers::open_directory(Request* request, NodePointer /*no
 HandlerTask DirectoryHandlers::read_directory(Request* request, NodePointer node, uint64_t handle,
                                               uint64_t offset, size_t size) {
   node->last_listing_thread_id = request->get_header().pid;
+  node->last_listing_time = context_.loop.get_time();
   if (handle < context_.recorder.get_handle_base() && !listings_.contains(handle)) {
     CAPFS_CO_RETURN_IF_ERROR(restore_listing(handle, offset));
   }

@@ -186,6 +186,8 @@ HandlerTask HandleHandlers::reply_creation(Request* request, const OpenResult* r
   read_modes_.select_read_ahead(*request, result->attributes.size(), /*has_direct_io=*/true);
   if (admission && file && delay && reply_create(*request, entry, *file, backing_id)) {
     record_creation(context_.dentries, request->get_header(), *node);
+    node->creator_thread_id = request->get_header().pid;
+    node->creation_time = context_.loop.get_time();
     size_permit.reset();
     co_await context_.sizes.update_gate(node);
     co_return {};

@@ -3,6 +3,7 @@
 #include "client/trash_manager.h"
 #include "fuse/caller/process_key.h"
 #include "fuse/handlers/caller_rights.h"
+#include "protocol/trash.h"
 
 namespace capfs::fuse {
 
@@ -37,11 +38,33 @@ HandlerTask TrashHandlers::run_command(Request* request, InodeId directory_id, u
   co_return {};
 }
 
+Task<bool> TrashHandlers::is_unlisted(uint32_t thread_id,
+                                      const proto::RemoveOperation* operation) const {
+  // The kernel has just resolved the name, so this is usually cached.
+  const Result<EntryResult> entry =
+      co_await context_.client.look_up(operation->parent_id(), operation->name());
+  if (!entry || !entry->attributes) co_return false;
+  const InodeId inode_id = entry->attributes->inode_id();
+  if (operation->is_directory()) {
+    co_return std::ranges::none_of(context_.nodes.get_inode_nodes(inode_id), [&](const auto& node) {
+      return node->last_listing_thread_id == thread_id;
+    });
+  }
+  const NodePointer file = context_.nodes.find_file_node(inode_id);
+  if (!file || file->creator_thread_id != thread_id) co_return false;
+  co_return std::ranges::all_of(
+      context_.nodes.get_inode_nodes(operation->parent_id()),
+      [&](const auto& parent) { return parent->last_listing_time < file->creation_time; });
+}
+
 Task<> TrashHandlers::apply_announcement(const Request* request,
                                          proto::RemoveOperation* operation) const {
   const fuse_in_header& header = request->get_header();
-  operation->set_process_key(co_await run_offloaded(context_.loop, WorkKind::kCompute,
-                                                    std::bind_front(read_process_key, header.pid)));
+  const uint64_t process_key = co_await run_offloaded(
+      context_.loop, WorkKind::kCompute, std::bind_front(read_process_key, header.pid));
+  const bool has_bit = header.pid != 0 && co_await is_unlisted(header.pid, operation);
+  operation->set_process_key(has_bit ? process_key | kUnlistedRemovalBit
+                                     : process_key & ~kUnlistedRemovalBit);
   const auto is_match = [&](const AnnouncementRecord& announcement) {
     return announcement.thread_id == header.pid && announcement.uid == header.uid &&
            announcement.directory_id == operation->parent_id() &&

@@ -18,6 +18,9 @@ class TrashHandlers {
   void release_directory(uint64_t handle) { announcements_.erase_record(handle); }
 
  private:
+  // See kUnlistedRemovalBit.
+  Task<bool> is_unlisted(uint32_t thread_id, const proto::RemoveOperation* operation) const;
+
   const MountContext context_;
   RestartState::AnnouncementRecords& announcements_ = context_.recorder.get_announcements();
 };

@@ -82,6 +82,10 @@ struct Node : std::enable_shared_from_this<Node> {
   // The threads whose link() of this node the kernel repeats after ESTALE.
   std::set<uint32_t> relinking_thread_ids;
   std::optional<uint32_t> last_listing_thread_id;
+  // For kUnlistedRemovalBit. A new daemon knows no creator, so a restore skips no file for that.
+  TimePoint last_listing_time;
+  std::optional<uint32_t> creator_thread_id;
+  TimePoint creation_time;
   // Its last lookup was no part of a scan, so its name is likely to be used again soon.
   bool should_cache_entry = false;
 
