@@ -1,4 +1,5 @@
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -58,8 +59,11 @@ Result<void> run_clone(const CloneOptions& options) {
   CAPFS_ASSIGN_OR_RETURN(const Path source, resolve_path(options.source));
   CAPFS_ASSIGN_OR_RETURN(const Path destination, resolve_new_path(options.destination));
   CAPFS_RETURN_IF_ERROR(check_locations(source, destination.parent_path()));
+  // A rename of an ancestor must not lead a part of the walk to another tree.
+  const Path parent = source.parent_path();
+  CAPFS_RETURN_IF_ERROR(check_system_call(chdir(parent.c_str()), "chdir", parent));
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    TreeCloner cloner(source, destination);
+    TreeCloner cloner(source.filename(), destination);
     const Result<void> result = cloner.build_clone();
     // A change can also be the cause of a failure.
     if (cloner.has_source_changed()) continue;

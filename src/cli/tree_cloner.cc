@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdio>
 #include <random>
+#include <ranges>
 #include <sstream>
 
 #include "base/file_descriptor.h"
@@ -121,11 +122,20 @@ Result<void> rename_to_new_name(const Path& source, const Path& target) {
 TreeCloner::TreeCloner(Path source, Path destination)
     : source_(std::move(source)),
       destination_(std::move(destination)),
-      temporary_path_(make_temporary_path(destination_)) {}
+      temporary_path_(make_temporary_path(destination_)),
+      saved_path_(make_temporary_path(destination_)) {}
 
 TreeCloner::~TreeCloner() {
   std::error_code ignored_error;
+  // A failed publication leaves them with the modes of their originals.
+  for (const auto& [path, status] : std::views::reverse(directories_)) {
+    std::filesystem::permissions(
+        path, std::filesystem::perms::owner_all,
+        std::filesystem::perm_options::replace | std::filesystem::perm_options::nofollow,
+        ignored_error);
+  }
   std::filesystem::remove_all(temporary_path_, ignored_error);
+  std::filesystem::remove_all(saved_path_, ignored_error);
   for (const auto& [shard_id, path] : shard_directories_) {
     std::filesystem::remove_all(path, ignored_error);
   }
@@ -150,7 +160,31 @@ bool TreeCloner::has_source_changed() const {
   });
 }
 
+// A rename saves the files, and fails if one is incomplete. One that was recovered has another
+// time.
+Result<void> TreeCloner::save_and_verify_files() {
+  CAPFS_RETURN_IF_ERROR(rename_to_new_name(temporary_path_, saved_path_));
+  CAPFS_RETURN_IF_ERROR(rename_to_new_name(saved_path_, temporary_path_));
+  const auto get_version = [](const struct stat& status) {
+    return std::tuple(status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  };
+  for (const Original& original : originals_) {
+    if (!S_ISREG(original.status.st_mode)) continue;
+    const Path target = original.path == source_
+                            ? temporary_path_
+                            : temporary_path_ / original.path.lexically_relative(source_);
+    struct stat status{};
+    CAPFS_RETURN_IF_ERROR(check_system_call(lstat(target.c_str(), &status), "lstat", target));
+    if (get_version(status) != get_version(original.status)) {
+      return make_error(ErrorCode::kLostWrite, "the clone of \"{}\" has lost writes",
+                        escape_bytes(original.path.native()));
+    }
+  }
+  return {};
+}
+
 Result<void> TreeCloner::publish_clone() {
+  CAPFS_RETURN_IF_ERROR(save_and_verify_files());
   // Until now, no other user could enter the directories, and this one could empty them.
   for (auto& [path, status] : directories_) {
     CAPFS_RETURN_IF_ERROR(copy_owner(status, path));

@@ -15,7 +15,8 @@ namespace capfs {
 // under a temporary name, each inode on the shard of its original, so that they can share chunks.
 class TreeCloner {
  public:
-  // Both paths are absolute, and have no symbolic link.
+  // `source` is a name in the working directory, and `destination` is absolute. Neither has a
+  // symbolic link.
   TreeCloner(std::filesystem::path source, std::filesystem::path destination);
   TreeCloner(const TreeCloner&) = delete;
   TreeCloner& operator=(const TreeCloner&) = delete;
@@ -36,6 +37,7 @@ class TreeCloner {
     uint64_t data_version = 0;
   };
 
+  Result<void> save_and_verify_files();
   static Result<Original> read_original(const std::filesystem::path& path);
   // `parent_shard_id` is that of the directory of `target`.
   Result<void> clone_entry(const std::filesystem::path& source, const std::filesystem::path& target,
@@ -47,6 +49,7 @@ class TreeCloner {
   const std::filesystem::path source_;
   const std::filesystem::path destination_;
   const std::filesystem::path temporary_path_;
+  const std::filesystem::path saved_path_;  // The clone has this name only for a moment.
   std::vector<Original> originals_;
   // The new directories, each after its subdirectories, with the status of their originals.
   std::vector<std::pair<std::filesystem::path, struct stat>> directories_;

@@ -125,12 +125,20 @@ Task<Result<void>> RenamePublisher::save_directory(InodeId directory_id) {
                 [&](const InodePointer& file) { return !may_be_below(*file, directory_id); });
   // During the flush, a concurrent release may turn mapped pages into buffered writes.
   const std::vector<InodePointer> mapped_files = writer_.list_mapped_files();
+  std::vector<std::pair<InodePointer, uint64_t>> loss_counts;
+  loss_counts.reserve(files.size() + mapped_files.size());
+  for (const InodePointer& file : files) loss_counts.emplace_back(file, file->loss_count);
+  for (const InodePointer& file : mapped_files) loss_counts.emplace_back(file, file->loss_count);
   CAPFS_CO_RETURN_IF_ERROR(co_await flusher_.flush_files(std::move(files)));
   for (const InodePointer& file : mapped_files) {
     if (may_be_below(*file, directory_id)) co_await save_mapped_pages(file);
   }
   CAPFS_CO_RETURN_IF_ERROR(co_await record_syncs(directory_id));
-  co_return co_await check_losses(directory_id);
+  std::set<InodeId> recent_ids;
+  for (const auto& [file, loss_count] : loss_counts) {
+    if (file->loss_count != loss_count) recent_ids.insert(file->id);
+  }
+  co_return co_await check_losses(directory_id, std::move(recent_ids));
 }
 
 bool RenamePublisher::may_be_below(const CachedInode& file, InodeId directory_id) const {
@@ -181,11 +189,12 @@ Task<Result<bool>> RenamePublisher::has_own_loss() {
   co_return false;
 }
 
-Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id) {
+Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id,
+                                                 std::set<InodeId> recent_ids) {
   CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_own_loss());
   CAPFS_CO_ASSIGN_OR_RETURN(const std::set<InodeId> earlier_ids,
                             co_await sessions_.list_earlier_losses());
-  if (!has_loss && earlier_ids.empty()) co_return Result<void>();
+  if (!has_loss && earlier_ids.empty() && recent_ids.empty()) co_return Result<void>();
   const std::set<InodeId>& lost_ids = inodes_.get_lost_inode_ids();
   // The cached names have ended with the session, so only the listings show where a loss is.
   std::vector<std::pair<InodeId, std::string>> unread_pages{{directory_id, ""}};
@@ -198,13 +207,15 @@ Task<Result<void>> RenamePublisher::check_losses(InodeId directory_id) {
     if (!page->is_last_page) unread_pages.emplace_back(parent_id, page->entries.back().name());
     for (const proto::DirectoryEntry& entry : page->entries) {
       if (S_ISDIR(entry.type())) unread_pages.emplace_back(entry.inode_id(), "");
-      bool is_lost = earlier_ids.contains(entry.inode_id());
+      bool is_lost =
+          earlier_ids.contains(entry.inode_id()) || recent_ids.contains(entry.inode_id());
       if (!is_lost && lost_ids.contains(entry.inode_id())) {
         CAPFS_CO_ASSIGN_OR_RETURN(is_lost, co_await confirm_loss(entry.inode_id()));
       }
       if (!is_lost) continue;
-      co_return make_error(ErrorCode::kLostWrite, "inode_id={} below directory_id={} is incomplete",
-                           entry.inode_id(), directory_id);
+      co_return make_error(ErrorCode::kLostWrite,
+                           "inode_id={} below directory_id={} has lost writes", entry.inode_id(),
+                           directory_id);
     }
   }
   co_return Result<void>();

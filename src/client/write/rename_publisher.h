@@ -47,8 +47,9 @@ class RenamePublisher {
   Task<> save_mapped_pages(InodePointer file);
   // Returns false only if the held capabilities prove that no name of `file` is in that tree.
   bool may_be_below(const CachedInode& file, InodeId directory_id) const;
-  // Fails if the tree has an inode that is incomplete after a loss of this mount.
-  Task<Result<void>> check_losses(InodeId directory_id);
+  // Fails if the tree has an inode that is incomplete after a loss of this mount, or one of
+  // `recent_ids`, which have lost writes during the call.
+  Task<Result<void>> check_losses(InodeId directory_id, std::set<InodeId> recent_ids);
   // Forgets the loss and returns false if the inode was since removed, recovered or rewritten.
   Task<Result<bool>> confirm_loss(InodeId inode_id);
 
