@@ -6,8 +6,9 @@ With FAULT=crash, the daemon is restarted instead. With WITHOUT_TRIGGER=1, it is
 # Expected failure: KB634
 # Variant: FAULT=crash
 import os
+import time
 
-from harness import CAPFS, compare_values, get_outcome, run_command, run_reproduction, write_synced
+from harness import CAPFS, LIBC, compare_values, get_outcome, require_condition, run_command, run_reproduction, write_synced
 from support_operations import HAS_TRIGGER
 from support_restart import crash_daemon, take_over_daemon
 
@@ -16,6 +17,9 @@ def check_behavior(cluster):
     path = cluster.mounts[0] / "archive"
     run_command(CAPFS, "policy", "set", path.parent, "--write-once")
     write_synced(path, b"first")
+    # The role passes to the next daemon until the shard knows the file as closed.
+    time.sleep(2)
+    require_condition(LIBC.syncfs(os.open(path.parent, os.O_RDONLY)) == 0, "syncfs has failed")
     if HAS_TRIGGER:
         (crash_daemon if os.environ.get("FAULT") == "crash" else take_over_daemon)(cluster)
     return compare_values("ok", get_outcome(write_synced, path, b" second", os.O_APPEND) or "ok")
