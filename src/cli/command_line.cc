@@ -85,7 +85,14 @@ void Command::add_flag(const OptionDescription& option, bool& target) {
     target = count > 0;
     if (values != nullptr) (*values)[name] = target ? "true" : "false";
   };
-  application_->add_flag_function(option.name, store_flag, option.help)->group(group_title_);
+  // By default, CLI11 adds up the values of a repeated flag, and parses other text as a number.
+  application_->add_flag_function(option.name, store_flag, option.help)
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast)
+      ->check([](const std::string& text) -> std::string {
+        if (text == "true" || text == "false") return "";
+        return fmt::format("\"{}\" is not true or false", escape_bytes(text));
+      })
+      ->group(group_title_);
 }
 
 void Command::add_text(const OptionDescription& option, std::string& target) {
