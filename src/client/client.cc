@@ -165,6 +165,10 @@ struct Client::Components final : SessionListener {
   void handle_lease_extension(ShardId shard_id, TimePoint deadline) override {
     kernel_cache.set_lease_deadline(shard_id, deadline);
   }
+  bool reports_uses() const override { return options.reports_uses; }
+  bool has_reported_uses(ShardId shard_id) const override {
+    return uses.has_reported_uses(shard_id);
+  }
   void request_topology() override { topology.request_refresh(); }
   uint64_t get_map_version() const override { return chunk_io->get_caller().get_map()->version(); }
   void request_cluster_map() override { chunk_io->get_map_fetcher().request_refresh(); }
@@ -232,7 +236,7 @@ struct Client::Components final : SessionListener {
   LossRecovery recovery;
   RenamePublisher::OpenFiles open_files;
   RenamePublisher publisher;
-  UseReporter uses{loop, sessions, open_files, options};
+  UseReporter uses{loop, endpoint, sessions, open_files, options};
   Counter& cold_open_count;
   FileLocks locks{loop, kernel_cache};
   FileInheritor inheritor{inodes, locks};
@@ -291,6 +295,8 @@ Task<Result<AttributesResult>> Client::get_attributes(InodeId inode_id,
   }
   co_return result;
 }
+
+void Client::record_use(InodeId inode_id) { components_->uses.record_use(inode_id); }
 
 Task<Result<AttributesResult>> Client::set_attributes(proto::SetAttributesOperation operation) {
   if (const InodePointer inode = components_->inodes.find_inode(operation.inode_id());
@@ -801,6 +807,7 @@ void Client::close(FileHandle handle) {
   if (!node) return;
   components_->locks.handle_close(*node.mapped());
   const InodePointer& inode = node.mapped()->inode;
+  record_use(inode->id);  // The kernel may have served reads without a request.
   --inode->handle_count;
   if (node.mapped()->is_program && --inode->program_handle_count == 0) inode->changed.notify_all();
   if (!node.mapped()->is_writable) return;

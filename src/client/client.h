@@ -201,6 +201,8 @@ class Client {
   // `needs_directory_times` they may be old, and the result then has no cache timeout.
   Task<Result<AttributesResult>> get_attributes(InodeId inode_id,
                                                 bool needs_directory_times = true);
+  // Counts as a use for `capfs expire`, as open(), read() and close() do.
+  void record_use(InodeId inode_id);
   Task<Result<AttributesResult>> set_attributes(proto::SetAttributesOperation operation);
   // Returns the entries after `after_name`, which is empty for the first page.
   Task<Result<DirectoryPage>> read_directory(InodeId inode_id, std::string after_name);

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/shard_placement.h"
+#include "client/client_records.h"
 #include "client/session_record.h"
 
 namespace capfs {
@@ -32,6 +33,8 @@ SessionTable::SessionTable(EventLoop& loop, RpcEndpoint& endpoint, Disk& disk, M
       config_(config),
       options_(options),
       listener_(listener),
+      inherits_uses_(options.records != nullptr && options.records->session_change_count > 0 &&
+                     options.records->use_count <= options.records->uses.size()),
       record_(read_session_record(disk, config.cluster_id, options.instance_id, options.records)),
       renewal_schedule_(loop) {
   endpoint.register_message_handler<proto::SessionEvents>(
@@ -75,7 +78,8 @@ Session& SessionTable::get_session(ShardId shard_id) {
   if (!session) {
     while (std::cmp_less_equal(record_.sessions_size(), shard_id)) record_.add_sessions();
     retain_session(record_, shard_id);
-    const auto closes = make_close_requests(record_, shard_id, options_.synced_files);
+    auto closes = make_close_requests(record_, shard_id, options_.synced_files);
+    if (!closes.empty()) closes.front().set_has_reported_uses(inherits_uses_);
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
                                         options_.client_name, make_mount_id(options_.instance_id),
                                         listener_, renewal_schedule_, closes);

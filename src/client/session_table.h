@@ -50,6 +50,8 @@ class SessionTable {
   const ClusterConfig& config_;
   const ClientOptions& options_;
   SessionListener& listener_;
+  // The ClientRecords have every use that the previous process has not reported.
+  const bool inherits_uses_;
   proto::SessionFile record_;
   bool is_record_stale_ = false;
   bool is_writing_record_ = false;

@@ -9,14 +9,18 @@
 
 namespace capfs {
 
-ExpiryKey make_expiry_key(const proto::Attributes& inode, bool counts_reads) {
-  const proto::FileTime time =
+ExpiryKey make_expiry_key(const ScannedEntry& entry, bool counts_reads) {
+  const proto::Attributes& inode = entry.attributes;
+  const proto::FileTime known_time =
       counts_reads ? get_last_use_time(inode) : get_last_change_time(inode);
-  return {time.seconds(), time.nanoseconds(), inode.inode_id()};
+  const proto::FileTime time =
+      counts_reads ? std::max(known_time, make_file_time(entry.use_time_bound_ns), is_earlier)
+                   : known_time;
+  return {time.seconds(), time.nanoseconds(), known_time.seconds(), inode.inode_id()};
 }
 
 void ExpiryUnits::add_entry(const ScannedEntry& entry) {
-  const ExpiryKey key = make_expiry_key(entry.attributes, counts_reads_);
+  const ExpiryKey key = make_expiry_key(entry, counts_reads_);
   const uint64_t bytes = entry.attributes.allocated_bytes() / count_visible_links(entry.attributes);
   stored_bytes_ += bytes;
   if (unit_depth_ == 0) {
@@ -39,13 +43,13 @@ ExpiryKey ExpiryUnits::find_size_cutoff(uint64_t max_bytes) const {
   std::vector<std::pair<ExpiryKey, uint64_t>> sizes = file_sizes_;
   for (const auto& [path, unit] : units_) sizes.emplace_back(unit.key, unit.stored_bytes);
   std::ranges::sort(sizes);
-  ExpiryKey cutoff(INT64_MIN, 0, 0);
+  ExpiryKey cutoff;
   uint64_t remaining_bytes = stored_bytes_;
   for (const auto& [key, bytes] : sizes) {
     if (remaining_bytes <= max_bytes) break;
     remaining_bytes -= bytes;
     cutoff = key;
-    ++std::get<2>(cutoff);
+    ++cutoff.inode_id;
   }
   return cutoff;
 }

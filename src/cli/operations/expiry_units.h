@@ -1,23 +1,30 @@
 #pragma once
 
 #include <map>
-#include <tuple>
 #include <vector>
 
 #include "metadata/administration/tree_scan.h"
 
 namespace capfs {
 
-// Seconds, nanoseconds, and an inode that breaks ties. `expire` removes the lowest first.
-using ExpiryKey = std::tuple<int64_t, uint32_t, InodeId>;
+// `expire` removes the lowest first.
+struct ExpiryKey {
+  auto operator<=>(const ExpiryKey&) const = default;
 
-// The key of the last change to `inode` or, if `counts_reads`, of its last use.
-ExpiryKey make_expiry_key(const proto::Attributes& inode, bool counts_reads);
+  int64_t seconds = INT64_MIN;
+  uint32_t nanoseconds = 0;
+  // These break ties, as between the files whose uses were lost at the same time.
+  int64_t known_seconds = INT64_MIN;
+  InodeId inode_id = 0;
+};
+
+// The key of the last change to the inode or, if `counts_reads`, of its last possible use.
+ExpiryKey make_expiry_key(const ScannedEntry& entry, bool counts_reads);
 
 // What `expire` removes as a whole: an entry at the unit depth, with everything below it.
 struct ExpiryUnit {
   ScannedEntry root;
-  ExpiryKey key{INT64_MIN, 0, 0};  // The highest of its inodes.
+  ExpiryKey key;  // The highest of its inodes.
   uint64_t stored_bytes = 0;
 };
 

@@ -351,6 +351,7 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
 HandlerTask AttributeHandlers::read_link(Request* request, NodePointer node) {
   CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult result,
                             co_await context_.client.get_attributes(node->inode_id));
+  context_.client.record_use(node->inode_id);
   request->reply(fuse_reply_readlink, result.attributes.symlink_target().c_str());
   co_return {};
 }

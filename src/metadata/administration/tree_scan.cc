@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <set>
+
 #include "protocol/trash.h"
 
 namespace capfs {
@@ -10,6 +12,46 @@ namespace {
 constexpr size_t kConcurrentPageCount = 16;
 
 }  // namespace
+
+Task<Result<std::vector<ScannedEntry>>> read_entry_inodes(Administrator* administrator,
+                                                          std::vector<ScannedEntry> entries) {
+  std::map<ShardId, std::vector<proto::ReadInodesRequest>> requests;
+  for (const ScannedEntry& entry : entries) {
+    auto& pages = requests[get_shard_id(entry.attributes.inode_id())];
+    if (pages.empty() || pages.back().inode_ids_size() == int{kMaxDirectoryPageEntries}) {
+      pages.emplace_back();
+    }
+    pages.back().add_inode_ids(entry.attributes.inode_id());
+  }
+  std::map<InodeId, std::pair<proto::Attributes, int64_t>> inodes;
+  std::set<InodeId> writable_ids;
+  for (const auto& [shard_id, pages] : requests) {
+    for (const proto::ReadInodesRequest& request : pages) {
+      CAPFS_CO_ASSIGN_OR_RETURN(
+          const auto response,
+          co_await administrator->call_shard<proto::ReadInodesResponse>(shard_id, request));
+      if (response.use_time_bounds_ns_size() != response.inodes_size()) {
+        co_return make_error(ErrorCode::kCorrupt, "shard_id={} sent {} use times for {} inodes",
+                             shard_id, response.use_time_bounds_ns_size(), response.inodes_size());
+      }
+      for (int index = 0; index < response.inodes_size(); ++index) {
+        inodes[response.inodes(index).inode_id()] = {response.inodes(index),
+                                                     response.use_time_bounds_ns(index)};
+      }
+      writable_ids.insert(response.writable_inode_ids().begin(),
+                          response.writable_inode_ids().end());
+    }
+  }
+  std::vector<ScannedEntry> current_entries;
+  for (ScannedEntry& entry : entries) {
+    const auto inode = inodes.find(entry.attributes.inode_id());
+    if (inode == inodes.end() || count_visible_links(inode->second.first) == 0) continue;
+    std::tie(entry.attributes, entry.use_time_bound_ns) = inode->second;
+    entry.has_writer = writable_ids.contains(inode->first);
+    current_entries.push_back(std::move(entry));
+  }
+  co_return current_entries;
+}
 
 Task<Result<std::vector<ScannedEntry>>> TreeScan::read_entries() {
   Result<std::vector<ScannedEntry>> entries = std::vector<ScannedEntry>();
@@ -39,29 +81,22 @@ Task<Result<std::vector<ScannedEntry>>> TreeScan::fetch_entries(Page page) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto listing,
                             co_await administrator_.call_shard<proto::ScanDirectoryResponse>(
                                 get_shard_id(page.directory_id), request));
-  std::map<ShardId, proto::ReadInodesRequest> requests;
+  std::vector<ScannedEntry> entries;
   for (const proto::DirectoryEntry& entry : listing.entries()) {
-    requests[get_shard_id(entry.inode_id())].add_inode_ids(entry.inode_id());
+    entries.push_back({page.directory_path, page.directory_id, entry.name(), {}});
+    entries.back().attributes.set_inode_id(entry.inode_id());
   }
-  std::map<InodeId, proto::Attributes> inodes;
-  for (const auto& [shard_id, inode_request] : requests) {
-    CAPFS_CO_ASSIGN_OR_RETURN(
-        const auto response,
-        co_await administrator_.call_shard<proto::ReadInodesResponse>(shard_id, inode_request));
-    for (const proto::Attributes& inode : response.inodes()) inodes[inode.inode_id()] = inode;
-  }
+  CAPFS_CO_ASSIGN_OR_RETURN(entries,
+                            co_await read_entry_inodes(&administrator_, std::move(entries)));
 
   if (!listing.is_last_page()) {
     pending_pages_.push_back(
         {page.directory_path, page.directory_id, listing.entries().rbegin()->name()});
   }
-  std::vector<ScannedEntry> entries;
-  for (const proto::DirectoryEntry& entry : listing.entries()) {
-    const auto inode = inodes.find(entry.inode_id());
-    if (inode == inodes.end() || count_visible_links(inode->second) == 0) continue;
-    entries.push_back({page.directory_path, page.directory_id, entry.name(), inode->second});
-    if (S_ISDIR(entry.type())) {
-      pending_pages_.push_back({page.directory_path + "/" + entry.name(), entry.inode_id(), ""});
+  for (const ScannedEntry& entry : entries) {
+    if (S_ISDIR(entry.attributes.mode())) {
+      pending_pages_.push_back(
+          {page.directory_path + "/" + entry.name, entry.attributes.inode_id(), ""});
     }
   }
   co_return entries;

@@ -13,7 +13,15 @@ struct ScannedEntry {
   InodeId directory_id = 0;
   std::string name;
   proto::Attributes attributes;  // As committed.
+  // As ReadInodesResponse::use_time_bounds_ns and ReadInodesResponse::writable_inode_ids.
+  int64_t use_time_bound_ns = 0;
+  bool has_writer = false;
 };
+
+// Returns `entries` with the current state of the inodes that they name, without those that have no
+// visible link.
+Task<Result<std::vector<ScannedEntry>>> read_entry_inodes(Administrator* administrator,
+                                                          std::vector<ScannedEntry> entries);
 
 // Lists the entries below a directory without a session, so that it takes no capability and delays
 // no client. It is not atomic: an entry that moves meanwhile may be missed or listed twice.

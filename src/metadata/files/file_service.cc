@@ -46,7 +46,8 @@ class FileService : public ReplicatedService {
     register_call(kClientRoles, this, &FileService::serve_directory);
     register_call(kClientRoles, this, &FileService::serve_name_filter);
     register_call(kClientRoles, this, &FileService::serve_stage_restart);
-    register_call(kClientRoles, this, &FileService::serve_uses);
+    register_call(kClientRoles, &use_tracker_, &UseTracker::record_uses);
+    register_call({Role::kAdministrator}, &use_tracker_, &UseTracker::collect_uses);
     register_call(kClientRoles, &subscriptions_, &SubscriptionServer::announce_chunks);
     register_call(kClientRoles, &subscriptions_, &SubscriptionServer::poll_subscription);
     register_call(kClientRoles, &quotas_, &QuotaService::check_quotas);
@@ -99,6 +100,7 @@ class FileService : public ReplicatedService {
     metrics_.count_event(FileMetrics::Event::kWaiterCheck, effects_.waiter_check_count);
     metrics_.set_statistics(get_statistics(state_));
     const Duration apply_duration = context_.get_loop().get_time() - start_time;
+    use_tracker_.handle_effects(effects_);
     leader_.handle_effects(effects_, apply_duration);
     if (segment_eraser_) segment_eraser_->handle_effects(effects_, apply_duration);
     if (stage_sender_) stage_sender_->handle_effects(effects_);
@@ -135,7 +137,7 @@ class FileService : public ReplicatedService {
     segment_eraser_.emplace(context_.get_loop(), state_, leader_);
     stage_sender_.emplace(context_, state_, leader_);
     coordinator_.emplace(context_, state_, leader_, participant_);
-    use_tracker_.emplace(context_, state_, leader_);
+    use_tracker_.start_term();
     trash_purger_.emplace(context_, state_, leader_, participant_, *coordinator_);
     exporter_.start_term(coordinator_->get_decision_gate());
     quotas_.start_term(coordinator_->get_decision_gate());
@@ -145,7 +147,7 @@ class FileService : public ReplicatedService {
     quotas_.end_term();
     exporter_.end_term();
     trash_purger_.reset();
-    use_tracker_.reset();
+    use_tracker_.end_term();
     coordinator_.reset();
     stage_sender_.reset();
     subscriptions_.end_term();
@@ -242,13 +244,6 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
     if (stage_sender_) stage_sender_->restart_stages(request.session().session_id());
     co_return proto::RestartStagesResponse();
-  }
-
-  Task<Result<proto::ReportUsesResponse>> serve_uses(RequestContext caller,
-                                                     proto::ReportUsesRequest request) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    CAPFS_CO_RETURN_IF_ERROR(leader_.authenticate(caller.peer, request.session()));
-    co_return use_tracker_.value().record_uses(request);
   }
 
   Task<Result<proto::ReadRecordResponse>> serve_record(RequestContext /*caller*/,
@@ -374,8 +369,7 @@ class FileService : public ReplicatedService {
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     CAPFS_CO_ASSIGN_OR_RETURN(
         auto response, co_await context_.query_store([&] { return read_inodes(state_, request); }));
-    if (!use_tracker_) co_return make_error(ErrorCode::kNotLeader, "the term has ended");
-    for (proto::Attributes& inode : *response.mutable_inodes()) use_tracker_->add_use_time(inode);
+    CAPFS_CO_RETURN_IF_ERROR(use_tracker_.add_use_times(response));
     co_return response;
   }
 
@@ -403,7 +397,7 @@ class FileService : public ReplicatedService {
   std::optional<StageSender> stage_sender_;            // While leading.
   std::optional<SegmentEraser> segment_eraser_;        // While leading.
   std::optional<TrashPurger> trash_purger_;            // While leading.
-  std::optional<UseTracker> use_tracker_;              // While leading.
+  UseTracker use_tracker_{context_, state_, leader_};
   SubscriptionServer subscriptions_{context_, state_, leader_, participant_, authorizer_};
   QuotaService quotas_{context_, state_, leader_, participant_, authorizer_};
   ShardAdministration administration_{context_, state_, leader_};

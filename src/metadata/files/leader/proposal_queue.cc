@@ -166,13 +166,14 @@ void ProposalQueue::add_open_session(const SessionIdentity& identity) {
 
 void ProposalQueue::add_end_session(
     SessionId session_id, bool is_eviction,
-    const google::protobuf::RepeatedField<InodeId>& synced_inode_ids) {
+    const google::protobuf::RepeatedField<InodeId>& synced_inode_ids, bool has_reported_uses) {
   if (std::exchange(streams_[session_id].is_ending, true)) return;
   drop_held_requests(session_id);
   end_deferral();
   proto::FileCommand::EndSession& end = ends_.emplace_back();
   end.set_session_id(session_id);
   end.set_is_eviction(is_eviction);
+  end.set_has_reported_uses(has_reported_uses);
   *end.mutable_synced_inode_ids() = synced_inode_ids;
 }
 
@@ -202,12 +203,13 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
                                     state_.get_limits().max_command_work / kWorkPerCost);
   const size_t declaration_cost = request.declared_inode_ids_size() / 4;
   const proto::QuotaChange& quota_change = command.steps(0).change_quotas();
+  const size_t use_cost = command.steps(0).record_uses().uses_size() / 2;
   size_t quota_cost = quota_change.finished_scans_size();
   for (const auto& group : quota_change.inherit().groups()) quota_cost += group.inode_ids_size();
   steps_.push_back({.requesting_session_id = requesting_session_id,
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2) +
                             orphan_count + erasure_cost + copy_cost + (quota_cost / 2) +
-                            declaration_cost,
+                            declaration_cost + use_cost,
                     .bytes = std::move(bytes)});
   queued_bytes_ += steps_.back().get_charged_bytes();
   queued_cost_ += steps_.back().cost;

@@ -43,7 +43,8 @@ class ProposalQueue {
   // Has no effect if the end of that session is already queued or proposed. The end is proposed
   // repeatedly until the session is gone.
   void add_end_session(SessionId session_id, bool is_eviction,
-                       const google::protobuf::RepeatedField<InodeId>& synced_inode_ids = {});
+                       const google::protobuf::RepeatedField<InodeId>& synced_inode_ids = {},
+                       bool has_reported_uses = false);
   // The caller bounds these two with is_full().
   void add_open_session(const SessionIdentity& identity);
   void add_transaction_step(const proto::FileCommand::Step& step);

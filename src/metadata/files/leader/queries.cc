@@ -175,6 +175,9 @@ Result<proto::ReadInodesResponse> read_inodes(const FileState& state,
   for (const InodeId inode_id : request.inode_ids()) {
     Result<proto::Attributes> inode = state.get_namespace().get_inode(inode_id);
     if (!inode) continue;
+    if (state.get_tables().capabilities.has_other_holder(inode_id, 0, kWriteBits | kCreate)) {
+      response.add_writable_inode_ids(inode_id);
+    }
     inode->clear_symlink_target();
     inode->clear_extended_attributes();
     *response.add_inodes() = *std::move(inode);

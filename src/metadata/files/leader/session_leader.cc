@@ -246,6 +246,7 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
   identity.set_peer_name(context.peer.name);
   identity.set_client_name(request.client_name());
   identity.set_mount_id(request.mount_id());
+  identity.set_reports_uses(request.reports_uses());
   identity.set_max_lease_duration_ns(lease_duration_.count());
   const auto is_decided = [&] {
     return sessions_.find_by_identity(identity) != nullptr ||
@@ -412,7 +413,8 @@ Task<Result<proto::CloseSessionResponse>> SessionLeader::close_session(
                            request.synced_inode_ids_size(), kMaxSyncedFiles);
     }
     term_->leases.stop_renewals(session_id);
-    term_->proposals.add_end_session(session_id, /*is_eviction=*/false, request.synced_inode_ids());
+    term_->proposals.add_end_session(session_id, /*is_eviction=*/false, request.synced_inode_ids(),
+                                     request.has_reported_uses());
     proposals_queued_.notify_all();
     CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_sessions(has_ended));
   }

@@ -70,6 +70,9 @@ class SessionLeader {
   std::vector<SessionId> list_unlogged_holders(InodeId inode_id) const {
     return term_ ? term_->lookups->get_holders().list_holders(inode_id) : std::vector<SessionId>();
   }
+  std::optional<std::vector<InodeId>> list_unlogged_grants(SessionId session_id) const {
+    return term_ ? term_->lookups->get_holders().list_grants(session_id) : std::nullopt;
+  }
   // Requires an open session.
   Duration get_remaining_lease(SessionId session_id) const {
     return term_ ? term_->leases.get_remaining_lease(session_id) : 0s;

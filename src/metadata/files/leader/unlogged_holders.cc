@@ -30,6 +30,12 @@ std::vector<SessionId> UnloggedHolders::list_holders(InodeId inode_id) const {
   return session_ids;
 }
 
+std::optional<std::vector<InodeId>> UnloggedHolders::list_grants(SessionId session_id) const {
+  if (inherited_session_ids_.contains(session_id)) return std::nullopt;
+  const auto grants = grants_by_session_.find(session_id);
+  return grants == grants_by_session_.end() ? std::vector<InodeId>() : grants->second.inode_ids;
+}
+
 std::optional<UnloggedHolders::Grant> UnloggedHolders::grant_file(SessionId session_id,
                                                                   InodeId parent_id,
                                                                   const proto::Attributes& inode) {

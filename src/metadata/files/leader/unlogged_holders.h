@@ -25,6 +25,9 @@ class UnloggedHolders {
   uint64_t get_base_serial() const { return make_grant_serial(term_, 0); }
   // Returns the sessions with an undeclared grant of this term, in ascending order.
   std::vector<SessionId> list_holders(InodeId inode_id) const;
+  // Returns the files of the session's undeclared grants, or nullopt if an earlier leader may have
+  // made one.
+  std::optional<std::vector<InodeId>> list_grants(SessionId session_id) const;
   // Returns nullopt if the lookup must be logged.
   std::optional<Grant> grant_file(SessionId session_id, InodeId parent_id,
                                   const proto::Attributes& inode);

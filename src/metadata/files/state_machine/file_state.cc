@@ -10,6 +10,7 @@
 #include "metadata/files/namespace/quota_inheritance.h"
 #include "metadata/files/state_machine/command_executor.h"
 #include "metadata/files/state_machine/invariants.h"
+#include "metadata/files/state_machine/use_steps.h"
 #include "protocol/file_time.h"
 
 namespace capfs::files {
@@ -53,15 +54,6 @@ Result<Message> parse_versioned(std::string_view bytes) {
   return message;
 }
 
-void record_uses(const proto::FileCommand::RecordUses& logged, NamespaceStore& store) {
-  for (const proto::FileCommand::RecordUses::Use& use : logged.uses()) {
-    Result<proto::Attributes> inode = store.get_inode(use.inode_id());
-    if (!inode || inode->use_time_ns() >= use.time_ns()) continue;
-    inode->set_use_time_ns(use.time_ns());
-    store.put_inode(*inode);
-  }
-}
-
 }  // namespace
 
 Result<CommandEffects> FileState::apply(std::string_view command_bytes, int64_t wall_time_ns) {
@@ -76,6 +68,9 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
   // No system clock is before 1970, and make_file_time() overflows for the lowest values.
   const proto::FileTime time = make_file_time(std::max<int64_t>(wall_time_ns, 0));
   namespace_.set_format_version(command.format_version());
+  if (has_feature(command.format_version(), CommandFeature::kUseLosses)) {
+    track_use_losses(namespace_, wall_time_ns, tables_);
+  }
   namespace_.initialize(time);
   tables_.directory_changes.advance_clock(wall_time_ns);
   if (command.has_other_shards()) tables_.totals.set_has_other_shards(true);
@@ -90,7 +85,7 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
       apply_quota_change(step.change_quotas(), namespace_);
       effects.quota_change_nonces.push_back(step.change_quotas().nonce());
     }
-    record_uses(step.record_uses(), namespace_);
+    apply_use_step(step, wall_time_ns, namespace_, tables_, effects);
     if (step.has_erase_segments()) {
       namespace_.erase_detached_segments(WorkBudget(step.erase_segments().work_limit()));
       effects.has_segment_erasure = true;

@@ -48,6 +48,14 @@ struct FileTables {
   TransactionTable transactions;
 };
 
+// The end of a session that may have used files since its last report.
+struct UnreportedEnd {
+  uint64_t sequence = 0;  // The new UseLosses::unreported_end_count.
+  SessionId session_id = 0;
+  int64_t time_ns = 0;
+  std::vector<InodeId> inode_ids;  // Those that it had pinned.
+};
+
 // What the leader must act on after a command.
 struct CommandEffects {
   // The sessions that were opened or ended, accepted a request other than a bare declaration, or
@@ -65,6 +73,9 @@ struct CommandEffects {
   // For the StageSender: the files with a new step of a flush, or a new waiter that accepts kStage.
   std::vector<InodeId> staged_inode_ids;
   std::vector<uint64_t> quota_change_nonces;
+  // For the UseTracker.
+  std::vector<UnreportedEnd> unreported_ends;
+  bool has_use_record = false;
   // For the EntryEraser: the results of the transactions without a session.
   std::vector<proto::OperationReply> leader_replies;
   // The number of times that a waiting request was examined.
