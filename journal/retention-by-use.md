@@ -10,7 +10,7 @@ None of the options was measured; the figures are estimates.
 | Log each use at a fixed granularity | One hour cannot order today's builds, and one second rewrites an inode for nearly every cold open |
 | Exact times in the leader's memory, logged when the inode is an hour behind | Chosen. A file younger than an hour costs no log entry. 20 million files need at most 5,600 updates per second over all shards |
 
-A new leader knows only the logged times, so a use can appear an hour too old. What `expire` takes is in the trash.
+A new leader knows only the logged times, so a use can appear an hour too old. What `expire` takes is in the trash. [KB569](bugs/kb569-expire-removes-files-in-use.md) showed that far more could be lost, and replaced this rule.
 
 Only mounts report. Otherwise a backup would make every file young. The seeded simulation runs without reports; `FileUseTest` covers them.
 
