@@ -192,6 +192,7 @@ Task<> NodeDriver::apply_entries(std::vector<raft::Entry> entries) {
   unapplied_bytes_ += byte_count;
   apply_queue_times_.push_back(components_.loop.get_time());
   co_await run_job([&] {
+    const TimePoint start_time = components_.loop.get_time();
     for (const raft::Entry& entry : entries) {
       if (entry.type == raft::EntryType::kCommand) {
         if (Result<void> result = components_.state_machine.apply(entry); !result) {
@@ -203,6 +204,7 @@ Task<> NodeDriver::apply_entries(std::vector<raft::Entry> entries) {
       applied_index_ = entry.index;
       components_.metrics.applied_index.Set(static_cast<double>(entry.index));
     }
+    snapshots_.record_apply_duration(components_.loop.get_time() - start_time);
   });
   unapplied_bytes_ -= byte_count;
   apply_queue_times_.pop_front();

@@ -30,6 +30,8 @@ struct ReplicaOptions {
   StoreFactory store_factory;
   // A snapshot is taken when this much of the log was applied after the previous one.
   uint64_t snapshot_threshold_bytes = 64 * kMiB;
+  // One is also taken when applying that log has taken this long, because a restart repeats it.
+  Duration snapshot_threshold_duration = 500ms;
   uint64_t log_segment_bytes = 16 * kMiB;
   // The replica sets server_index, random_seed and max_command_bytes.
   raft::Options raft_options;

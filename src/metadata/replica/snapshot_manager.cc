@@ -6,6 +6,11 @@ namespace capfs {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+// These bound the cost of the snapshots that only shorten a replay.
+constexpr Duration kMinSnapshotInterval = 5s;
+constexpr int kMinReplayToCreationRatio = 2;
+// A longer batch has waited for a stalled disk or process, which a replay would not.
+constexpr Duration kMaxCountedBatchDuration = 100ms;
 
 }  // namespace
 
@@ -15,15 +20,27 @@ SnapshotManager::SnapshotManager(const ReplicaComponents& components, raft::Node
       directory_(components.storage.get_snapshots()),
       verify_checkpoint_(components.state_machine.get_executor().get_checkpoint_verifier()),
       node_(node),
-      handlers_(std::move(handlers)) {
+      handlers_(std::move(handlers)),
+      creation_start_time_(components.loop.get_time()) {
   if (const raft::LogIndex index = node_.get_status().snapshot_index) {
     published_indices_.insert(index);
   }
 }
 
+void SnapshotManager::record_apply_duration(Duration duration) {
+  replay_duration_ += std::min(duration, kMaxCountedBatchDuration);
+}
+
+bool SnapshotManager::is_replay_too_long() const {
+  return replay_duration_ > std::max(components_.options.snapshot_threshold_duration,
+                                     kMinReplayToCreationRatio * creation_duration_) &&
+         components_.loop.get_time() >= creation_start_time_ + kMinSnapshotInterval;
+}
+
 void SnapshotManager::maintain_snapshots() {
-  const uint64_t threshold =
-      is_newest_snapshot_damaged_ ? 0 : components_.options.snapshot_threshold_bytes;
+  const uint64_t threshold = is_newest_snapshot_damaged_ || is_replay_too_long()
+                                 ? 0
+                                 : components_.options.snapshot_threshold_bytes;
   if (!is_creating_ && node_.get_applied_bytes_after_snapshot() > threshold &&
       components_.loop.get_time() >= next_creation_time_) {
     tasks_.spawn(create_snapshot());
@@ -48,6 +65,7 @@ void SnapshotManager::start_step(raft::SnapshotStep step) {
 
 Task<> SnapshotManager::create_snapshot() {
   is_creating_ = true;
+  creation_start_time_ = components_.loop.get_time();
   Result<raft::SnapshotManifest> manifest = co_await write_snapshot(node_.begin_snapshot());
   if (!manifest) {
     report_error("create", manifest.error());
@@ -59,6 +77,7 @@ Task<> SnapshotManager::create_snapshot() {
     handlers_.handle_failure(std::move(result.error()));
   }
   is_creating_ = false;
+  creation_duration_ = components_.loop.get_time() - creation_start_time_;
   handlers_.handle_progress();
 }
 
@@ -66,8 +85,10 @@ Task<Result<raft::SnapshotManifest>> SnapshotManager::write_snapshot(
     raft::SnapshotManifest manifest) {
   StateMachine& state_machine = components_.state_machine;
   SnapshotContent content;
-  CAPFS_CO_RETURN_IF_ERROR(co_await state_machine.get_executor().run_job(
-      [&] { content = state_machine.capture_snapshot(std::move(manifest)); }));
+  CAPFS_CO_RETURN_IF_ERROR(co_await state_machine.get_executor().run_job([&] {
+    content = state_machine.capture_snapshot(std::move(manifest));
+    replay_duration_ = 0s;
+  }));
   co_return co_await run_offloaded(
       components_.loop, WorkKind::kDisk,
       [directory = directory_, content = std::move(content)]() mutable {

@@ -26,11 +26,14 @@ class SnapshotManager {
   // Starts a snapshot if one is due, and removes those that are no longer used. Requires that every
   // entry that the node has handed out is in an earlier job of the executor.
   void maintain_snapshots();
+  // Call after each batch of entries, with the time that the state machine took for it.
+  void record_apply_duration(Duration duration);
   void start_read(raft::SnapshotRead read);
   void start_step(raft::SnapshotStep step);
   bool is_idle() const { return tasks_.get_task_count() == 0; }
 
  private:
+  bool is_replay_too_long() const;
   Task<> create_snapshot();
   Task<> remove_snapshot(raft::LogIndex index);
   Task<> read_chunk(raft::SnapshotRead read);
@@ -49,6 +52,9 @@ class SnapshotManager {
   bool is_creating_ = false;
   bool is_newest_snapshot_damaged_ = false;
   TimePoint next_creation_time_ = TimePoint::min();
+  Duration replay_duration_{};  // Of the entries that were applied since the last capture.
+  TimePoint creation_start_time_;
+  Duration creation_duration_{};  // Of the last snapshot.
   TaskScope tasks_;
 };
 
