@@ -12,6 +12,7 @@
 #include "data/healing/reconciler.h"
 #include "data/healing/scrubber.h"
 #include "data/healing/stray_chunks.h"
+#include "data/load_monitor.h"
 #include "data/recipe_assembler.h"
 #include "data/scattered_payloads.h"
 #include "data/swarm_tracker.h"
@@ -23,6 +24,9 @@
 
 namespace capfs {
 namespace {
+
+// More than the store runs at once, so that its queue is never empty, and is short.
+constexpr uint64_t kMaxAdmittedReadCount = 32;
 
 template <typename Response>
 using HandlerTask = Task<Result<Reply<Response>>>;
@@ -51,15 +55,26 @@ class DataServerImplementation final : public DataServer {
         queries_(context_),
         reconciler_(context_, queries_),
         collector_(context_, queries_),
-        tracker_(loop, metrics) {
+        tracker_(loop, metrics),
+        load_(loop, metrics),
+        read_admission_(loop, kMaxAdmittedReadCount),
+        abandoned_request_count_(metrics.add_counter(
+            "capfs_data_abandoned_requests_total",
+            "Reads and writes that were dropped because their caller had stopped waiting")) {
     using Self = DataServerImplementation;
-    add_handler(kAllRoles, &Self::answer_ping);
+    endpoint_.register_call_handler<proto::PingDataServerRequest, proto::PingDataServerResponse>(
+        kAllRoles, std::bind_front(&Self::answer_ping, this));
+    endpoint_.register_message_handler<proto::SuspectDataServer>(
+        kAllRoles, [this](const RequestContext&, const auto& report) {
+          caller_.relay_report(report.server_index());
+        });
     add_handler(kAllRoles, &Self::get_map);
     endpoint_.register_call_handler<proto::WriteChunkRequest, proto::WriteChunkResponse>(
         kAllRoles, std::bind_front(&Self::write_chunk, this));
     endpoint_.register_call_handler<proto::ScatterRangeRequest, proto::ScatterRangeResponse>(
         kAllRoles, std::bind_front(&Self::receive_range, this));
-    add_handler(kAllRoles, &Self::read_chunk);
+    endpoint_.register_call_handler<proto::ReadChunkRequest, proto::ReadChunkResponse>(
+        kAllRoles, std::bind_front(&Self::read_chunk, this));
     endpoint_.register_call_handler<proto::JoinSwarmRequest, proto::JoinSwarmResponse>(
         {Role::kWorker}, std::bind_front(&Self::join_swarm, this));
     add_handler({Role::kServer}, &Self::answer_heartbeat);
@@ -111,6 +126,17 @@ class DataServerImplementation final : public DataServer {
   Result<void> check_registered() const {
     if (context_.own_index) return {};
     return make_error(ErrorCode::kStaleEpoch, "server={} is not in the cluster map yet", name_);
+  }
+
+  void record_request(const RequestContext& sender) {
+    if (sender.peer.role != Role::kServer) load_.record_request(sender.connection_id);
+  }
+
+  // Call after each wait in a queue.
+  Result<void> check_caller_waits(const RequestContext& sender) {
+    if (!endpoint_.is_abandoned(sender)) return {};
+    abandoned_request_count_.Increment();
+    return make_error(ErrorCode::kInterrupted, "call_id={} was abandoned", sender.call_id);
   }
 
   Result<void> install_map(proto::ClusterMap new_map) {
@@ -177,6 +203,9 @@ class DataServerImplementation final : public DataServer {
     response.set_chunk_count(store_->get_chunk_count());
     response.set_stored_bytes(store_->get_stored_bytes());
     response.set_transferred_bytes(store_->get_transferred_bytes());
+    response.set_busy_delay_ms(load_.make_credits().busy_delay_ms());
+    response.set_has_many_clients(endpoint_.list_client_connections().size() >=
+                                  LoadMonitor::kManyConnectionsCount);
     if (context_.last_scrub_time_ns != 0) {
       const Duration age(context_.loop.get_wall_time_ns() - context_.last_scrub_time_ns);
       response.set_scrub_age_seconds(std::max(age, 0ns) / 1s);
@@ -185,9 +214,11 @@ class DataServerImplementation final : public DataServer {
     co_return Reply<proto::HeartbeatResponse>{.body = std::move(response)};
   }
 
-  HandlerTask<proto::PingDataServerResponse> answer_ping(proto::PingDataServerRequest request,
-                                                         Buffer) {
+  HandlerTask<proto::PingDataServerResponse> answer_ping(RequestContext sender,
+                                                         proto::PingDataServerRequest request) {
+    if (request.is_probe()) load_.record_probe(sender.connection_id);
     Reply<proto::PingDataServerResponse> reply;
+    *reply.body.mutable_credits() = load_.make_credits();
     if (request.includes_file_system()) {
       reply.body.set_root_incarnation(identity_->find_incarnation(kRootShardId).value_or(0));
       for (const ServerConfig& server : config_.metadata_servers) {
@@ -236,9 +267,10 @@ class DataServerImplementation final : public DataServer {
   HandlerTask<proto::WriteChunkResponse> write_chunk(RequestContext sender,
                                                      proto::WriteChunkRequest request) {
     const TimePoint start_time = context_.loop.get_time();
+    record_request(sender);
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_RETURN_IF_ERROR(co_await write_authorizer_.check_write(
-        std::move(sender.peer), request.chunk().id(), request.session_key()));
+        sender.peer, request.chunk().id(), request.session_key()));
     Reply<proto::WriteChunkResponse> reply;
     reply.body.set_client_count(writers_.record_request(request.tag(), context_.loop.get_time()));
     std::optional<ChunkSlice> chunk;
@@ -250,18 +282,31 @@ class DataServerImplementation final : public DataServer {
       CAPFS_CO_ASSIGN_OR_RETURN(chunk, assemble_chunk(request, std::move(sender.payload)));
     }
     if (chunk) {
+      CAPFS_CO_RETURN_IF_ERROR(check_caller_waits(sender));
       CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(
           key, *std::move(chunk), /*is_verified=*/request.has_recipe(), request.is_scattered()));
     }
-    reply.body.set_map_version(get_map_version());
-    reply.body.set_service_us((context_.loop.get_time() - start_time) / 1us);
+    describe_service(start_time, reply.body);
     co_return reply;
   }
 
-  HandlerTask<proto::ReadChunkResponse> read_chunk(proto::ReadChunkRequest request, Buffer) {
+  template <typename Response>
+  void describe_service(TimePoint start_time, Response& response) {
+    response.set_map_version(get_map_version());
+    response.set_service_us((context_.loop.get_time() - start_time) / 1us);
+    *response.mutable_credits() = load_.make_credits();
+  }
+
+  HandlerTask<proto::ReadChunkResponse> read_chunk(RequestContext sender,
+                                                   proto::ReadChunkRequest request) {
     const TimePoint start_time = context_.loop.get_time();
+    record_request(sender);
     CAPFS_CO_ASSIGN_OR_RETURN(const ChunkKey key, parse_key(request.chunk()));
     CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(request.chunk().digest()));
+    // A server's read is part of a write that has been admitted.
+    Semaphore::Permit permit;
+    if (sender.peer.role != Role::kServer) permit = co_await read_admission_.acquire();
+    CAPFS_CO_RETURN_IF_ERROR(check_caller_waits(sender));
     CAPFS_CO_ASSIGN_OR_RETURN(
         const ChunkSlice slice,
         co_await store_->read_blocks(key, digest, {request.begin_block(), request.end_block()}));
@@ -273,8 +318,7 @@ class DataServerImplementation final : public DataServer {
       reply.payload = pack_slice(slice, reply.body);
     }
     reply.body.set_client_count(readers_.record_request(request.tag(), context_.loop.get_time()));
-    reply.body.set_map_version(get_map_version());
-    reply.body.set_service_us((context_.loop.get_time() - start_time) / 1us);
+    describe_service(start_time, reply.body);
     co_return reply;
   }
 
@@ -374,6 +418,9 @@ class DataServerImplementation final : public DataServer {
   Reconciler reconciler_;
   GarbageCollector collector_;
   SwarmTracker tracker_;
+  LoadMonitor load_;
+  Semaphore read_admission_;
+  Counter& abandoned_request_count_;
   ClientCounter writers_;
   ClientCounter readers_;
   Address latest_address_;  // Of the last call of listen(), which may have failed.

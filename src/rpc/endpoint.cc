@@ -29,6 +29,8 @@ constexpr Duration kMinReplyRetryDelay = 1ms;
 constexpr Duration kMaxReplyRetryDelay = 32ms;
 constexpr Duration kReplyStallTimeout = 60s;
 constexpr Duration kRefusedConnectionLifetime = 1s;
+// For each connection. A forgotten cancellation only costs the work of its call.
+constexpr size_t kMaxCancelledCallCount = 256;
 
 Frame make_request(Envelope envelope, const google::protobuf::MessageLite& body,
                    CallOptions& options) {
@@ -67,6 +69,20 @@ struct RpcEndpoint::Connection {
 
   CallQueue& get_queue(Priority priority) { return queues.at(get_queue_index(priority)); }
 
+  bool has_handlers() const {
+    return std::ranges::any_of(queues, [](const CallQueue& queue) {
+      return queue.handler_count > 0 || !queue.queued_calls.empty();
+    });
+  }
+
+  void record_cancellation(uint64_t call_id) {
+    if (!has_handlers()) return cancelled_call_ids.clear();
+    if (cancelled_call_ids.size() == kMaxCancelledCallCount) {
+      cancelled_call_ids.erase(cancelled_call_ids.begin());
+    }
+    cancelled_call_ids.insert(call_id);
+  }
+
   void mark_closed(const Error& error) {
     is_closed = true;
     for (CallQueue& queue : queues) queue.queued_calls.clear();
@@ -83,6 +99,7 @@ struct RpcEndpoint::Connection {
   std::set<ChannelId> used_channels;  // Of an outgoing connection.
   std::map<uint64_t, PendingCall> pending_calls;
   std::array<CallQueue, kQueueCount> queues;
+  std::set<uint64_t> cancelled_call_ids;  // Of incoming calls. Some may have ended.
   size_t request_bytes = 0;
   uint64_t received_frame_count = 0;
   bool is_receiving = true;
@@ -119,15 +136,26 @@ Task<Result<Buffer>> RpcEndpoint::call_untyped(Address address,
   CAPFS_CO_RETURN_IF_ERROR(opened);
   const ConnectionPointer& connection = *opened;
   const uint64_t call_id = next_call_id_++;
-  CAPFS_CO_RETURN_IF_ERROR(transport_.send(
-      connection->id,
-      make_request({.kind = EnvelopeKind::kRequest, .channel = address.channel, .call_id = call_id},
-                   *request, options),
-      options.priority));
+  const Envelope envelope{
+      .kind = EnvelopeKind::kRequest, .channel = address.channel, .call_id = call_id};
+  Frame request_frame = make_request(envelope, *request, options);
+  if (options.is_cancellable) request_frame.is_claimed = std::make_shared<std::atomic<bool>>(false);
+  const auto is_claimed = request_frame.is_claimed;
+  CAPFS_CO_RETURN_IF_ERROR(
+      transport_.send(connection->id, std::move(request_frame), options.priority));
 
   const Promise<Result<Frame>> promise(loop_);
   connection->pending_calls.emplace(call_id, Connection::PendingCall{address.channel, promise});
-  const absl::Cleanup unregister_call = [&] { connection->pending_calls.erase(call_id); };
+  const absl::Cleanup end_call = [&] {
+    connection->pending_calls.erase(call_id);
+    // A closed connection has set the promise, so the endpoint still exists below.
+    if (is_claimed && !promise.is_set() && is_claimed->exchange(true) &&
+        options.priority == Priority::kNormal) {
+      send_control_frame(
+          connection->id, EnvelopeKind::kCancel,
+          {.priority = Priority::kDeferred, .channel = address.channel, .call_id = call_id});
+    }
+  };
   const uint64_t initial_frame_count = connection->received_frame_count;
   std::optional<Result<Frame>> reply = co_await promise.wait_for(options.timeout);
   // A repeated call would add to the transfer that delays this one.
@@ -192,6 +220,19 @@ void RpcEndpoint::prepare_connection(const Address& address) {
   if (!connection) return;
   send_control_frame((*connection)->id, EnvelopeKind::kPing,
                      {.priority = Priority::kDeferred, .channel = address.channel});
+}
+
+ConnectionState RpcEndpoint::get_connection_state(const Address& address,
+                                                  uint32_t connection_index) const {
+  const auto entry = outgoing_connections_.find({address.get_socket_address(), connection_index});
+  if (entry == outgoing_connections_.end()) return ConnectionState::kClosed;
+  return entry->second->received_frame_count == 0 ? ConnectionState::kOpening
+                                                  : ConnectionState::kOpen;
+}
+
+bool RpcEndpoint::is_abandoned(const RequestContext& context) const {
+  const auto entry = connections_.find(context.connection_id);
+  return entry == connections_.end() || entry->second->cancelled_call_ids.contains(context.call_id);
 }
 
 bool RpcEndpoint::is_transferring(const Address& address, Duration max_idle_time) const {
@@ -290,10 +331,11 @@ void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& p
 
   switch (envelope->kind) {
     case EnvelopeKind::kRequest: {
-      IncomingCall call{*envelope,
-                        std::move(body),
-                        {connection_id, peer, std::move(frame.payload), envelope->channel},
-                        std::move(frame.charge)};
+      IncomingCall call{
+          *envelope,
+          std::move(body),
+          {connection_id, peer, std::move(frame.payload), envelope->channel, envelope->call_id},
+          std::move(frame.charge)};
       connection->request_bytes += call.get_charged_bytes();
       connection->get_queue(envelope->priority).queued_calls.push_back(std::move(call));
       start_queued_calls(connection, envelope->priority);
@@ -323,6 +365,9 @@ void RpcEndpoint::handle_frame(ConnectionId connection_id, const PeerIdentity& p
       return;
     case EnvelopeKind::kChannelClosed:
       close_channel(*connection, envelope->channel);
+      return;
+    case EnvelopeKind::kCancel:
+      connection->record_cancellation(envelope->call_id);
       return;
   }
 }
@@ -476,7 +521,9 @@ Task<> RpcEndpoint::serve_call(ConnectionPointer connection, IncomingCall call) 
 
 void RpcEndpoint::send_reply(const ConnectionPointer& connection, const IncomingCall& call,
                              Result<Frame> reply) {
-  if (connection->is_closed) return;
+  if (connection->is_closed || connection->cancelled_call_ids.erase(call.envelope.call_id) != 0) {
+    return;
+  }
   if (reply) {
     const Result<void> size_check = check_frame_size(reply->header.size(), reply->payload.size());
     if (!size_check) reply = tl::unexpected(size_check.error());

@@ -29,6 +29,7 @@ struct RequestContext {
   PeerIdentity peer;
   Buffer payload;
   ChannelId channel = 0;
+  uint64_t call_id = 0;
 };
 
 struct CallOptions {
@@ -39,6 +40,15 @@ struct CallOptions {
   // Selects one of several parallel connections to the same host and port.
   uint32_t connection_index = 0;
   Buffer payload;
+  // If the call ends without a reply, its request is dropped unless it has been sent. Otherwise the
+  // server of a kNormal call is told; see RpcEndpoint::is_abandoned().
+  bool is_cancellable = false;
+};
+
+enum class ConnectionState : uint8_t {
+  kClosed,
+  kOpening,  // No frame has arrived yet.
+  kOpen,
 };
 
 using RoleList = std::vector<Role>;
@@ -122,6 +132,12 @@ class RpcEndpoint : private TransportHandler {
   // Connects to `address` unless a connection exists, so that a later call needs no handshake and
   // the endpoint there lists this client.
   void prepare_connection(const Address& address);
+
+  ConnectionState get_connection_state(const Address& address, uint32_t connection_index) const;
+
+  // True if the caller has cancelled the call of `context`, or its connection has closed. It then
+  // gets no reply, so the handler may fail instead of doing its work.
+  bool is_abandoned(const RequestContext& context) const;
 
   // Transport::is_transferring() for any connection that this endpoint has opened to `address`.
   bool is_transferring(const Address& address, Duration max_idle_time) const;

@@ -72,7 +72,7 @@ Result<Envelope> parse_envelope(std::string_view header) {
                           .channel = wire.channel,
                           .method_id = wire.method_id,
                           .call_id = wire.call_id};
-  if (envelope.kind < EnvelopeKind::kRequest || envelope.kind > EnvelopeKind::kChannelClosed ||
+  if (envelope.kind < EnvelopeKind::kRequest || envelope.kind > EnvelopeKind::kCancel ||
       envelope.priority > Priority::kDeferred ||
       (wire.error_code != 0) != (envelope.kind == EnvelopeKind::kErrorReply)) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -24,6 +24,7 @@ enum class EnvelopeKind : uint8_t {
   kPing = 5,
   kPong = 6,
   kChannelClosed = 7,  // Nothing listens on the channel any more.
+  kCancel = 8,         // The caller of `call_id` has stopped waiting.
 };
 
 struct Envelope {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <future>
+#include <ranges>
 
 #include "base/system_event_loop.h"
 #include "base/thread_start.h"
@@ -41,8 +42,9 @@ NetworkThreads::~NetworkThreads() = default;
 
 // No transport exists any more, so nothing calls select_context().
 NetworkThreads::Implementation::~Implementation() {
-  for (Worker& worker : workers_) worker.context->io_context.stop();
-  for (Worker& worker : workers_) {
+  const auto workers = groups_ | std::views::transform(&Group::workers);
+  for (const Worker& worker : workers | std::views::join) worker.context->io_context.stop();
+  for (Worker& worker : workers | std::views::join) {
     // An event loop callback that runs inline on a network thread may drop the last reference.
     if (worker.thread.get_id() == std::this_thread::get_id()) {
       worker.thread.detach();
@@ -52,21 +54,29 @@ NetworkThreads::Implementation::~Implementation() {
   }
 }
 
-NetworkContext& NetworkThreads::Implementation::select_context() {
+NetworkContext& NetworkThreads::Implementation::select_context(ThreadGroup group) {
+  constexpr std::array kThreadNames{"network", "network-server", "listener"};
   const std::lock_guard lock(mutex_);
-  if (workers_.size() < thread_count_) {
+  auto& [workers, selection_count] = groups_.at(static_cast<size_t>(group));
+  if (workers.size() < (group == ThreadGroup::kListener ? 1 : thread_count_)) {
     const auto context = std::make_shared<NetworkContext>(handshake_queues_, resolver_);
-    const auto run_context = [context] {
-      set_thread_name("network");
+    const auto run_context = [context, name = kThreadNames.at(static_cast<size_t>(group))] {
+      set_thread_name(name);
       SystemEventLoop::adopt_compute_work_on_this_thread();
       const auto guard = boost::asio::make_work_guard(context->io_context);
       context->io_context.run();
     };
-    std::thread thread =
-        workers_.empty() ? start_thread_with_retries(run_context) : try_start_thread(run_context);
-    if (thread.joinable()) workers_.push_back({context, std::move(thread)});
+    std::thread thread = try_start_thread(run_context);
+    if (!thread.joinable() && workers.empty()) {
+      // At a limit of tasks, a shared thread is better than none.
+      for (const Group& other : groups_) {
+        if (!other.workers.empty()) return *other.workers.front().context;
+      }
+      thread = start_thread_with_retries(run_context);
+    }
+    if (thread.joinable()) workers.push_back({context, std::move(thread)});
   }
-  return *workers_[selection_count_++ % workers_.size()].context;
+  return *workers[selection_count++ % workers.size()].context;
 }
 
 }  // namespace capfs

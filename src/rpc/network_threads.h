@@ -45,6 +45,10 @@ struct NetworkContext {
   boost::asio::io_context io_context{/*concurrency_hint=*/1};
 };
 
+// A thread serves its ready sockets in turn, and thousands of clients make each turn long. So a
+// server keeps the sockets of other servers, and those of its handshakes, on separate threads.
+enum class ThreadGroup : uint8_t { kClients, kServers, kListener };
+
 class NetworkThreads::Implementation {
  public:
   explicit Implementation(size_t thread_count)
@@ -53,8 +57,8 @@ class NetworkThreads::Implementation {
   Implementation& operator=(const Implementation&) = delete;
   ~Implementation();
 
-  // Returns the contexts in rotation. Thread-safe.
-  NetworkContext& select_context();
+  // Returns the contexts of `group` in rotation. Thread-safe.
+  NetworkContext& select_context(ThreadGroup group = ThreadGroup::kClients);
   HostResolver& get_resolver() { return resolver_; }
   HandshakeQueues& get_handshake_queues() { return handshake_queues_; }
 
@@ -64,10 +68,14 @@ class NetworkThreads::Implementation {
     std::thread thread;
   };
 
+  struct Group {
+    std::vector<Worker> workers;
+    size_t selection_count = 0;
+  };
+
   const size_t thread_count_;
   std::mutex mutex_;
-  std::vector<Worker> workers_;
-  size_t selection_count_ = 0;
+  std::array<Group, 3> groups_;  // By ThreadGroup.
   // Their jobs use the contexts.
   HandshakeQueues handshake_queues_;
   HostResolver resolver_;

@@ -35,11 +35,12 @@ std::optional<Frame> SendQueue::pop_frame() {
   const std::lock_guard lock(mutex_);
   for (const Priority priority : {Priority::kHigh, Priority::kNormal}) {
     Queue& queue = queues_.at(get_queue_index(priority));
-    if (queue.frames.empty()) continue;
-    Frame frame = std::move(queue.frames.front());
-    queue.frames.pop_front();
-    queue.queued_bytes -= get_frame_footprint(frame);
-    return frame;
+    while (!queue.frames.empty()) {
+      Frame frame = std::move(queue.frames.front());
+      queue.frames.pop_front();
+      queue.queued_bytes -= get_frame_footprint(frame);
+      if (frame.claim_for_sending()) return frame;
+    }
   }
   is_writer_idle_ = true;
   return std::nullopt;

@@ -175,9 +175,34 @@ class SocketConnection final : public TlsConnection,
   }
 
   void finish_handshake(Result<AuthenticatedSocket> socket) {
+    if (socket && side_ == TlsSide::kServer && own_role_ == Role::kServer) {
+      observer_->report_handshake(
+          connection_id_, socket->session->get_peer().role,
+          [&](NetworkContext& network) { return continue_on(network, *std::move(socket)); });
+      return;
+    }
     const Result<void> result =
         socket ? establish_connection(*std::move(socket)) : tl::unexpected(socket.error());
     if (!result) fail(result.error());
+  }
+
+  std::shared_ptr<TlsConnection> continue_on(NetworkContext& network, AuthenticatedSocket result) {
+    auto successor = std::make_shared<SocketConnection>(
+        Parameters{connection_id_, network, nullptr, own_role_, options_, observer_}, peer_address_,
+        budgets_);
+    successor->post_step([self = successor.get(),
+                          descriptor = FileDescriptor(result.socket.release()),
+                          session = std::move(result.session),
+                          input = std::move(result.input)]() mutable -> Result<void> {
+      Socket socket(self->network_.io_context);
+      error_code error;
+      if (socket.assign(descriptor.get(), error))
+        return make_system_error(error.value(), "epoll_ctl");
+      descriptor.release();
+      session->set_output(&self->network_.output_buffer);
+      return self->establish_connection({std::move(socket), std::move(session), std::move(input)});
+    });
+    return successor;
   }
 
   Result<void> establish_connection(AuthenticatedSocket result) {

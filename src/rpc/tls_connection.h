@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -11,6 +12,7 @@
 namespace capfs {
 
 struct NetworkContext;
+class TlsConnection;
 
 struct HostMemoryBudgets {
   explicit HostMemoryBudgets(size_t max_bytes) : received{max_bytes}, sent{max_bytes} {}
@@ -24,6 +26,12 @@ class TlsConnectionObserver {
  public:
   virtual ~TlsConnectionObserver() = default;
 
+  // The handshake of a server's incoming connection has authenticated a peer with `peer_role`.
+  // Unless the connection is closed, the observer replaces it by the result of `continue_on` for
+  // the thread that is to carry its frames.
+  using Continuation = std::function<std::shared_ptr<TlsConnection>(NetworkContext&)>;
+  virtual void report_handshake(ConnectionId connection_id, Role peer_role,
+                                const Continuation& continue_on) = 0;
   virtual void report_frames(ConnectionId connection_id, std::vector<Frame> frames) = 0;
   // The bytes received of an incoming connection's unfinished frame, unless they are few.
   virtual void report_partial_frame(ConnectionId connection_id, size_t size) = 0;

@@ -70,6 +70,8 @@ class ConnectionTable final : public TlsConnectionObserver,
   void set_handler(TransportHandler& handler) { handler_ = &handler; }
   TransportMetrics& get_metrics() { return metrics_; }
 
+  ThreadGroup get_listener_group() const { return select_server_group(ThreadGroup::kListener); }
+
   void replace_tls_context(SslContextPointer tls_context) {
     const std::lock_guard lock(mutex_);
     tls_context_ = std::move(tls_context);
@@ -77,7 +79,8 @@ class ConnectionTable final : public TlsConnectionObserver,
 
   ConnectionId add_outgoing(const Address& address) {
     const std::lock_guard lock(mutex_);
-    const TlsConnection::Parameters parameters = make_parameters();
+    const TlsConnection::Parameters parameters =
+        make_parameters(select_server_group(ThreadGroup::kServers));
     entries_[parameters.connection_id] = {TlsConnection::connect(parameters, address)};
     return parameters.connection_id;
   }
@@ -101,7 +104,7 @@ class ConnectionTable final : public TlsConnectionObserver,
       displaced_id = (is_pending_full ? pending_ : incoming_).select_displaced(peer_address.host);
       if (!displaced_id) return;
     }
-    const TlsConnection::Parameters parameters = make_parameters();
+    const TlsConnection::Parameters parameters = make_parameters(get_listener_group());
     incoming_.add_connection(peer_address.host, parameters.connection_id);
     pending_.add_connection(peer_address.host, parameters.connection_id);
     entries_[parameters.connection_id] = {
@@ -132,6 +135,15 @@ class ConnectionTable final : public TlsConnectionObserver,
     // The loop is busy or not running, so the other threads only enqueue their callbacks.
     const size_t own_count = dispatching_table == this ? 1 : 0;
     dispatch_finished_.wait(lock, [&] { return dispatch_count_ == own_count; });
+  }
+
+  void report_handshake(ConnectionId connection_id, Role peer_role,
+                        const Continuation& continue_on) override {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(connection_id);
+    if (entry == entries_.end()) return;
+    entry->second.connection = continue_on(threads_.get_implementation().select_context(
+        peer_role == Role::kWorker ? ThreadGroup::kClients : ThreadGroup::kServers));
   }
 
   void report_frames(ConnectionId connection_id, std::vector<Frame> frames) override {
@@ -166,10 +178,15 @@ class ConnectionTable final : public TlsConnectionObserver,
     bool has_received_frame = false;
   };
 
+  // Only a server has more than one group.
+  ThreadGroup select_server_group(ThreadGroup group) const {
+    return own_role_ == Role::kServer ? group : ThreadGroup::kClients;
+  }
+
   // Requires `mutex_`.
-  TlsConnection::Parameters make_parameters() {
+  TlsConnection::Parameters make_parameters(ThreadGroup group) {
     return {next_connection_id_++,
-            threads_.get_implementation().select_context(),
+            threads_.get_implementation().select_context(group),
             tls_context_,
             own_role_,
             options_,
@@ -328,8 +345,9 @@ class SocketTransport final : public TlsTransport {
   Result<void> listen(const Address& address) override {
     CAPFS_ASSIGN_OR_RETURN(
         std::unique_ptr<TcpListener> listener,
-        TcpListener::open(threads_->get_implementation().select_context().io_context, address,
-                          std::bind_front(&ConnectionTable::add_incoming, table_)));
+        TcpListener::open(
+            threads_->get_implementation().select_context(table_->get_listener_group()).io_context,
+            address, std::bind_front(&ConnectionTable::add_incoming, table_)));
     listeners_.push_back(std::move(listener));
     return {};
   }

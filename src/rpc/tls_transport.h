@@ -14,7 +14,8 @@ namespace capfs {
 // Each connection stays on one thread, and a thread starts with its first connection.
 class NetworkThreads {
  public:
-  // A `thread_count` of 0 means one thread for each core, but at most 8.
+  // A `thread_count` of 0 means one thread for each core, but at most 8. A server has as many
+  // again for its connections with other servers, and one for its listeners.
   explicit NetworkThreads(size_t thread_count = 0);
   NetworkThreads(const NetworkThreads&) = delete;
   NetworkThreads& operator=(const NetworkThreads&) = delete;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -46,10 +47,15 @@ constexpr size_t get_queue_index(Priority priority) {
 class MemoryCharge;
 
 struct Frame {
+  // For a transport that takes the frame from its send queue. Returns false if it must be dropped.
+  bool claim_for_sending() const { return !is_claimed || !is_claimed->exchange(true); }
+
   Buffer header;   // A serialized control message.
   Buffer payload;  // Raw bytes, in storage of their own.
   // Set if the sender has a memory budget. Keep it as long as the frame causes memory to be held.
   std::shared_ptr<const MemoryCharge> charge{};
+  // If set, the sender withdraws a queued frame by setting the flag before the transport does.
+  std::shared_ptr<std::atomic<bool>> is_claimed{};
 };
 
 // Fails with kInvalidArgument if a size exceeds its limit.

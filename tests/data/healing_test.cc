@@ -376,8 +376,9 @@ TEST(HealingTest, CopyOnAPreviousDiskDoesNotCountForAWrite) {
   // The listing of data-0 misses the chunk too.
   cluster.get_disk(0).set_conditions({.operation_delay = {600ms, 600ms}});
   const auto write = cluster.get_client_process().start_task(cluster.write_uncommitted(1000));
-  cluster.get_world().advance_time(100ms);
-  ASSERT_EQ(get_chunk_count(cluster, 2), 2);
+  // The first attempts may go to the servers that the client cannot reach.
+  ASSERT_TRUE(cluster.wait_until([&] { return get_chunk_count(cluster, 2) == 2; }, 1s));
+  ASSERT_EQ(get_chunk_count(cluster, 0), 1);
   cluster.get_disk(0).set_conditions({});
   restart_with_empty_disk(cluster, 2);
   ASSERT_TRUE(cluster.wait_until_replicated());

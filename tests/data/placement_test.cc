@@ -38,12 +38,14 @@ TEST(PlacementTest, FullServerThatIsAloneInItsDomainRefusesNoWrite) {
   cluster.write_chunks(20, kChunkSize);
   EXPECT_EQ(get_chunk_count(cluster, kLoneIndex), 20) << "a chunk is in two domains without need";
 
-  for (int round = 0; round < 20; ++round) {
+  // The server gets fewer chunks once a heartbeat has reported its lack of space.
+  const auto is_full = [&] { return cluster.get_status().servers(kLoneIndex).is_full(); };
+  for (int round = 0; round < 20 || (round < 100 && !is_full()); ++round) {
     for (const WrittenChunk& chunk : cluster.write_chunks(20, kChunkSize)) {
       EXPECT_EQ(cluster.count_replicas(chunk), 3);
     }
   }
-  EXPECT_TRUE(cluster.get_status().servers(kLoneIndex).is_full());
+  EXPECT_TRUE(is_full());
   EXPECT_TRUE(cluster.get_status().is_writable());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/backoff.h"
 #include "base/metrics.h"
 #include "client/chunk_io/cluster_map_fetcher.h"
 #include "client/chunk_io/domain_traffic_counter.h"
@@ -47,7 +48,8 @@ struct OperationContext {
     const TimePoint start_time = loop.get_time();
     std::vector<ServerIndex> server_indexes = std::move(forwarded_indexes);
     server_indexes.push_back(server_index);
-    const bool is_small = count_requested_bytes(request, size) <= TransferWindow::kMaxExemptSize;
+    const uint32_t byte_count = count_requested_bytes(request, size);
+    const bool is_small = byte_count <= TransferWindow::kMaxExemptSize;
     // The latency of a small transfer is not comparable.
     if (is_small) server_indexes.clear();
     latencies.record_start(server_indexes, start_time);
@@ -56,9 +58,9 @@ struct OperationContext {
       latencies.record_end(server_indexes, start_time, loop.get_time(), is_complete);
     };
     CAPFS_CO_ASSIGN_OR_RETURN(
-        auto reply, co_await caller.call<Response>(server_index, std::move(request), payload,
-                                                   kAttemptSilenceTimeout, kDataCallTimeout,
-                                                   Priority::kNormal, avoids_handshake));
+        auto reply, co_await caller.call<Response>(
+                        server_index, std::move(request), payload, kAttemptSilenceTimeout,
+                        kDataCallTimeout, Priority::kNormal, avoids_handshake, byte_count));
     is_complete = true;
     window->record_reply({.size = size,
                           .is_small_part = is_small,
@@ -100,7 +102,8 @@ struct OperationContext {
 };
 
 // The failover and hedging of one read or write. A new attempt starts at once if every pending one
-// is on a failed server, and within the hedge budget if they are merely slow. A pending attempt is
+// is on a failed server, and within the hedge budget if they are merely slow, unless its own server
+// is busy. After repeated refusals for a lack of capacity, attempts back off. A pending attempt is
 // never abandoned for slowness, so a slow cluster makes progress, and is not repeated while the
 // client's own link delays it.
 template <typename T>
@@ -110,7 +113,7 @@ class ChunkOperation {
 
   // Fails with the error of make_attempt() or check_final_error(), or with kUnavailable.
   Task<Result<T>> run_attempts() {
-    last_attempt_time_ = context_.loop.get_time();
+    const TimePoint start_time = last_attempt_time_ = context_.loop.get_time();
     while (true) {
       CAPFS_CO_RETURN_IF_ERROR(start_attempt_if_needed());
       CAPFS_CO_RETURN_IF_ERROR(check_final_error());
@@ -121,7 +124,8 @@ class ChunkOperation {
                                last_failure_);
         }
       }
-      std::optional<Attempt> attempt = co_await attempts_.take_finished_attempt();
+      std::optional<Attempt> attempt =
+          co_await attempts_.take_finished_attempt(context_.caller.get_poll_delay(start_time));
       if (!attempt) continue;
       if (attempt->result->has_value()) {
         record_success(*attempt);
@@ -129,6 +133,9 @@ class ChunkOperation {
       }
       last_failure_ = attempt->result->error().message;
       context_.failed_attempt_count.Increment();
+      if (has_error(*attempt->result, ErrorCode::kOverloaded) && ++overload_count_ > 1) {
+        retry_time_ = context_.loop.get_time() + retry_backoff_.take_delay();
+      }
       // The server now counts as silent, and is eligible again once it answers a ping.
       if (!has_error(*attempt->result, ErrorCode::kUnavailable)) record_failure(*attempt);
     }
@@ -141,7 +148,10 @@ class ChunkOperation {
     CopysetId copyset_id = 0;
   };
 
-  explicit ChunkOperation(OperationContext& context) : context_(context), attempts_(context.loop) {}
+  explicit ChunkOperation(OperationContext& context)
+      : context_(context),
+        retry_backoff_(context.loop, kMinRetryDelay, kMaxRetryDelay),
+        attempts_(context.loop) {}
 
   // Returns nullopt if no server is usable now.
   virtual std::optional<Target> select_target() = 0;
@@ -182,8 +192,11 @@ class ChunkOperation {
   static constexpr Duration kTargetWaitTimeout = 3s;
   static constexpr Duration kLateAttemptInterval = 1s;
   static constexpr Duration kPenaltyDuration = 3s;
+  static constexpr Duration kMinRetryDelay = 100ms;
+  static constexpr Duration kMaxRetryDelay = 2s;
 
   Result<void> start_attempt_if_needed() {
+    if (context_.loop.get_time() < retry_time_) return {};
     const auto& pending = attempts_.get_pending_attempts();
     const uint64_t map_version = context_.caller.get_map()->version();
     // Refusals under an older map say nothing about the current one.
@@ -217,7 +230,8 @@ class ChunkOperation {
       return {};
     }
     const std::optional<Target> target = select_target();
-    return target ? start_attempt(*target, is_hedge) : Result<void>();
+    if (!target || (is_hedge && context_.caller.is_busy(target->server_index))) return {};
+    return start_attempt(*target, is_hedge);
   }
 
   // Returns a target without a slow server, if the only attempt so far is overdue on one.
@@ -231,8 +245,9 @@ class ChunkOperation {
       return std::nullopt;
     const std::optional<Target> target = select_target();
     if (!target ||
-        std::ranges::any_of(list_servers(*target),
-                            [&](ServerIndex index) { return is_slow(index); }) ||
+        std::ranges::any_of(
+            list_servers(*target),
+            [&](ServerIndex index) { return is_slow(index) || context_.caller.is_busy(index); }) ||
         !context_.latencies.admit_hedge()) {
       return std::nullopt;
     }
@@ -276,6 +291,9 @@ class ChunkOperation {
 
   OperationContext& context_;
   size_t attempt_count_ = 0;
+  size_t overload_count_ = 0;
+  Backoff retry_backoff_;
+  TimePoint retry_time_ = TimePoint::min();
   TimePoint last_attempt_time_;
   uint64_t last_attempt_map_version_ = 0;
   std::string last_failure_ = "the cluster map is unknown, or its servers are down or silent";

@@ -77,7 +77,7 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
     const bool is_short = &window_ == &get_context().get_window(proto::TRANSFER_CLASS_SHORT);
     // A member that the map calls down comes last, but is tried: the map may be out of date.
     std::optional<
-        std::tuple<bool, int, bool, NetworkDistance, bool, uint32_t, uint64_t, ServerIndex>>
+        std::tuple<bool, int, bool, bool, NetworkDistance, bool, uint32_t, uint64_t, ServerIndex>>
         best;
     for (const proto::CopysetMember& member : list_sources(*copyset)) {
       const ServerIndex index = member.server_index();
@@ -87,15 +87,19 @@ class ChunkRead final : public ChunkOperation<ChunkSlice> {
         continue;
       }
       const int pending_count = get_attempts().count_pending_attempts(index);
-      const std::tuple cost{
-          !is_active(member) && pending_count == 0,     pending_count,
-          is_penalized(index) || is_slow(index),        get_context().get_distance(index),
-          is_short && caller.is_blocked_by_bulk(index), caller.count_calls(index),
-          get_context().loop.generate_random(),         index};
+      const std::tuple cost{!is_active(member) && pending_count == 0,
+                            pending_count,
+                            is_penalized(index) || is_slow(index),
+                            caller.is_busy(index) && !caller.is_connected(index),
+                            get_context().get_distance(index),
+                            is_short && caller.is_blocked_by_bulk(index),
+                            caller.count_calls(index),
+                            get_context().loop.generate_random(),
+                            index};
       if (!best || cost < *best) best = cost;
     }
     if (!best) return std::nullopt;
-    return Target{std::get<7>(*best), request_.chunk().copyset_id()};
+    return Target{std::get<8>(*best), request_.chunk().copyset_id()};
   }
 
   Result<Task<Result<ChunkSlice>>> make_attempt(Target target) override {

@@ -39,8 +39,8 @@ Task<> send_range(OperationContext* context, ServerIndex server_index,
   context->transferred_bytes.Increment(static_cast<double>(bytes.size()));
   // The primary reports a missing range.
   std::ignore = co_await context->caller.call<proto::ScatterRangeResponse>(
-      server_index, std::move(request), std::move(bytes), kAttemptSilenceTimeout, kDataCallTimeout,
-      Priority::kNormal, /*avoids_handshake=*/true);
+      server_index, std::move(request), bytes, kAttemptSilenceTimeout, kDataCallTimeout,
+      Priority::kNormal, /*avoids_handshake=*/true, bytes.size());
 }
 
 // Sends the ranges of `payload` to `server_indexes` in turn, until `calls` is destroyed.
@@ -76,6 +76,7 @@ Task<Result<proto::ChunkReference>> write_to_primary(
       list_active_servers(map->copysets(request.chunk().copyset_id()));
   const TimePoint start_time = context->loop.get_time();
   const bool is_scattered = request.is_scattered() && forwarded_indexes.size() > 1 &&
+                            !context->caller.is_busy(server_index) &&
                             policy.should_scatter(data.size(), start_time);
   request.set_is_scattered(is_scattered);
   TaskScope range_calls;

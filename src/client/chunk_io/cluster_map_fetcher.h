@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/backoff.h"
 #include "rpc/data_plane/data_server_caller.h"
 #include "rpc/leader_client.h"
 
@@ -13,7 +14,8 @@ class ClusterMapFetcher {
   ClusterMapFetcher(EventLoop& loop, RpcEndpoint& endpoint, const ClusterConfig& config,
                     DataServerCaller& caller, LeaderClient& root_shard);
 
-  // Fetches in the background, at a limited rate.
+  // Fetches in the background. While the calls continue and the map stays the same, the root shard
+  // holds each request until a change, so the rate is low and a change still arrives at once.
   void request_refresh();
   // A reply has named `map_version`: fetches the map from that server if it is newer.
   void observe_version(ServerIndex server_index, uint64_t map_version);
@@ -25,8 +27,10 @@ class ClusterMapFetcher {
  private:
   proto::GetClusterMapRequest make_request() const;
   Result<void> install_reply(Result<Reply<proto::GetClusterMapResponse>> reply);
+  Task<Result<void>> fetch_from_root_shard(Duration hold_duration);
   Task<Result<void>> fetch_from_data_server(Address address);
-  Task<> run_refresh(std::optional<Address> source);
+  Task<> run_refresh();
+  Task<> follow_data_server(Address address);
 
   EventLoop& loop_;
   RpcEndpoint& endpoint_;
@@ -34,7 +38,12 @@ class ClusterMapFetcher {
   LeaderClient& root_shard_;
   const std::vector<ServerConfig>& data_servers_;
   TimePoint confirmation_time_ = TimePoint::min();
+  Backoff failure_backoff_;
+  Duration min_interval_{};  // From the root shard's last reply.
+  // When the last refresh ended, if the root shard answered it.
+  TimePoint refresh_end_time_ = TimePoint::min();
   bool is_refreshing_ = false;
+  bool is_following_data_server_ = false;
   TaskScope tasks_;
 };
 

@@ -1,5 +1,6 @@
 #include "metadata/cluster_map/cluster_map_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "metadata/cluster_map/copyset_mover.h"
@@ -18,6 +19,8 @@ constexpr Duration kPingInterval = 250ms;
 constexpr Duration kPingTimeout = 1s;
 // A lossy link lets single pings through.
 constexpr int kMinConsecutiveAnswerCount = 12;
+// The clients that wait for a new map together send about one request in this time.
+constexpr Duration kMapRequestInterval = 500us;
 
 void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterMap& next) {
   for (int index = 0; index < previous.servers_size(); ++index) {
@@ -57,6 +60,7 @@ class ClusterMapService final : public ReplicatedService {
   ClusterMapService(ReplicaContext& context, const ClusterMapOptions& options)
       : context_(context),
         options_(options),
+        map_changed_(context.get_loop()),
         data_metrics_(context.get_loop(), context.get_metrics()),
         version_gauge_(context.get_metrics().add_gauge("capfs_cluster_map_version",
                                                        "Version of the applied cluster map")) {
@@ -73,8 +77,8 @@ class ClusterMapService final : public ReplicatedService {
             {Role::kAdministrator},
             [this](auto, auto request) { return restore_map(std::move(request)); });
     endpoint.register_message_handler<proto::SuspectDataServer>(
-        kAllRoles, [this](const RequestContext& request_context, const auto& report) {
-          if (detector_) detector_->handle_suspicion(report, request_context.peer.role);
+        {Role::kServer}, [this](const RequestContext&, const auto& report) {
+          if (detector_) detector_->handle_suspicion(report);
         });
     endpoint.register_message_handler<proto::ReportLaggingMember>(
         {Role::kServer}, [this](const RequestContext&, const auto& report) {
@@ -122,6 +126,7 @@ class ClusterMapService final : public ReplicatedService {
       ping_task_.spawn(end_decline_after_contact(&context_, std::move(addresses)));
     }
     detector_.reset();
+    map_changed_.notify_all();
     data_metrics_.clear_status();
   }
 
@@ -151,6 +156,7 @@ class ClusterMapService final : public ReplicatedService {
   void set_map(proto::ClusterMap map) {
     map_ = std::move(map);
     version_gauge_.Set(static_cast<double>(map_.version()));
+    map_changed_.notify_all();
   }
 
   // A refused proposal is repeated at the next heartbeat interval.
@@ -171,8 +177,18 @@ class ClusterMapService final : public ReplicatedService {
   }
 
   Task<Result<Reply<proto::GetClusterMapResponse>>> get_map(proto::GetClusterMapRequest request) {
+    ++map_request_count_;
+    const absl::Cleanup end_request = [this] { --map_request_count_; };
+    peak_map_interval_.record_sample(map_request_count_ * kMapRequestInterval,
+                                     context_.get_loop().get_time());
+    if (detector_ && request.waits_for_change() && request.known_version() == map_.version()) {
+      co_await map_changed_.wait_for(kMapHoldDuration);
+    }
     CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-    co_return Reply<proto::GetClusterMapResponse>{.body = make_map_response(map_, request)};
+    Reply<proto::GetClusterMapResponse> reply{.body = make_map_response(map_, request)};
+    reply.body.set_min_interval_ms(peak_map_interval_.get_peak(context_.get_loop().get_time()) /
+                                   1ms);
+    co_return reply;
   }
 
   Task<Result<Reply<proto::GetDataSpaceResponse>>> get_space() {
@@ -221,6 +237,9 @@ class ClusterMapService final : public ReplicatedService {
 
   ReplicaContext& context_;
   ClusterMapOptions options_;
+  Condition map_changed_;
+  int64_t map_request_count_ = 0;  // The unanswered ones.
+  DecayingPeak peak_map_interval_{/*half_life=*/4 * kMapHoldDuration};
   DataMetrics data_metrics_;
   Gauge& version_gauge_;
   proto::ClusterMap map_;

@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kHeartbeatCallTimeout = 5s;
 constexpr Duration kMinSuspectTimeout = 250ms;
 constexpr Duration kMaxSuspectTimeout = 1s;
+constexpr int kCommonLatencyFactor = 4;
+constexpr int kOverloadTimeoutFactor = 5;
+constexpr Duration kMaxBusyExtension = 250ms;
+constexpr Duration kMinSuspectPollInterval = 100ms;
 // One failure may be a reset connection.
 constexpr int kDownFailureCount = 2;
 // This many data servers, each with this long a silence, exclude a server that the leader reaches.
@@ -57,15 +61,15 @@ bool FailureDetector::has_completed_poll(uint64_t mark) const {
   });
 }
 
-void FailureDetector::handle_suspicion(const proto::SuspectDataServer& report, Role reporter_role) {
+void FailureDetector::handle_suspicion(const proto::SuspectDataServer& report) {
   const ServerIndex server_index = report.server_index();
   if (server_index >= servers_.size() || is_down(servers_[server_index])) return;
   Server& server = servers_[server_index];
   if (!std::exchange(server.is_suspected, true)) tasks_.spawn(test_suspect(server_index));
 
   const TimePoint now = loop_.get_time();
-  if (reporter_role != Role::kServer || report.silence_ms() < kExcludingSilence / 1ms ||
-      !server.response || now - server.responsive_since < kExcludingSilence) {
+  if (report.silence_ms() < kExcludingSilence / 1ms || !server.response ||
+      now - server.responsive_since < kExcludingSilence) {
     return;
   }
   std::erase_if(server.silence_report_times,
@@ -127,6 +131,58 @@ bool FailureDetector::may_be_leader_fault(ServerIndex server_index) const {
 
 Duration FailureDetector::get_down_duration(const Server& server) const {
   return server.down_since ? loop_.get_time() - *server.down_since : 0ns;
+}
+
+Duration FailureDetector::get_common_latency() const {
+  std::vector<Duration> latencies;
+  for (const Server& server : servers_) {
+    if (server.response && !server.is_unresponsive) {
+      latencies.push_back(server.latency.get_peak(loop_.get_time()));
+    }
+  }
+  if (latencies.empty()) return 0ns;
+  const auto median = latencies.begin() + ((std::ssize(latencies) - 1) / 2);
+  std::ranges::nth_element(latencies, median);
+  return *median;
+}
+
+// A sudden overload delays the heartbeats of most servers before any latency shows it, and only
+// many clients can cause one.
+void FailureDetector::detect_overload() {
+  int overdue_excess = 0;
+  for (const Server& server : servers_) {
+    if (!server.response || server.is_unresponsive) continue;
+    const bool is_overdue =
+        server.response->has_many_clients() &&
+        loop_.get_time() - server.response_time > options_.heartbeat_timeout / 2;
+    overdue_excess += is_overdue ? 1 : -1;
+  }
+  if (overdue_excess > 0) overload_end_time_ = loop_.get_time() + options_.heartbeat_timeout;
+}
+
+// Servers that are all slow are not down.
+Duration FailureDetector::get_heartbeat_timeout() const {
+  const Duration max_timeout = kOverloadTimeoutFactor * options_.heartbeat_timeout;
+  if (loop_.get_time() < overload_end_time_) return max_timeout;
+  return std::clamp(kCommonLatencyFactor * get_common_latency(), options_.heartbeat_timeout,
+                    max_timeout);
+}
+
+Duration FailureDetector::get_suspect_timeout(const Server& server) const {
+  const Duration own_timeout = std::min(
+      kMinSuspectTimeout + (2 * server.latency.get_peak(loop_.get_time())), kMaxSuspectTimeout);
+  const Duration busy_delay = server.response ? server.response->busy_delay_ms() * 1ms : 0ms;
+  return std::max(own_timeout, kMinSuspectTimeout + (kCommonLatencyFactor * get_common_latency())) +
+         std::min(busy_delay, kMaxBusyExtension);
+}
+
+bool FailureDetector::is_silence_common(ServerIndex server_index, uint64_t mark) const {
+  int silent_excess = 0;
+  for (ServerIndex index = 0; index < servers_.size(); ++index) {
+    if (index == server_index || servers_[index].is_unresponsive) continue;
+    silent_excess += servers_[index].response_sequence < mark ? 1 : -1;
+  }
+  return silent_excess > 0;
 }
 
 bool FailureDetector::can_omit_down_members(const proto::CopysetReport& report) const {
@@ -245,9 +301,12 @@ Task<> FailureDetector::run_heartbeats() {
     const TimePoint now = loop_.get_time();
     // The time for which this process was paused says nothing about the servers.
     const Duration pause = now - sleep_time - options_.heartbeat_interval;
-    for (Server& server : servers_) {
+    for (Server& server : servers_)
       server.response_time = std::min(now, server.response_time + pause);
-      if (now - server.response_time > options_.heartbeat_timeout) server.is_unresponsive = true;
+    detect_overload();
+    const Duration timeout = get_heartbeat_timeout();
+    for (Server& server : servers_) {
+      if (now - server.response_time > timeout) server.is_unresponsive = true;
     }
     publish_verdicts();
     poll_servers();
@@ -279,14 +338,17 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
 
   auto reply = co_await context_.get_endpoint().call<proto::HeartbeatResponse>(
       get_server_address(map_.servers(server_index)), std::move(request),
-      {.timeout = kHeartbeatCallTimeout, .priority = Priority::kHigh});
+      {.timeout = server.response && server.response->has_many_clients() ? 2 * kHeartbeatCallTimeout
+                                                                         : kHeartbeatCallTimeout,
+       .priority = Priority::kHigh});
   if (sequence < server.response_sequence || is_removed(map_.servers(server_index))) co_return;
   // A missing route fails quickly too, so a server that has never answered proves nothing.
   server.is_refusing =
       !reply && server.response && loop_.get_time() - send_time < kMaxRefusalLatency;
   if (!reply) {
     server.failure_sequence = std::max(server.failure_sequence, sequence);
-    if (server.is_unresponsive) co_return;
+    // run_heartbeats() judges a silence.
+    if (server.is_unresponsive || has_error(reply, ErrorCode::kTimeout)) co_return;
     if (++server.consecutive_failure_count < kDownFailureCount) {
       tasks_.spawn(send_heartbeat(server_index));
       co_return;
@@ -311,7 +373,10 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   }
   server.response_time = loop_.get_time();
   if (has_returned) server.responsive_since = server.response_time;
-  server.latency = server.response_time - send_time;
+  // The latencies during an outage say nothing about the load.
+  if (send_time >= server.responsive_since) {
+    server.latency.record_sample(server.response_time - send_time, server.response_time);
+  }
   server.slowness.record_transferred_bytes(server.response_time, response.transferred_bytes());
   server.response_sequence = sequence;
   server.response = std::move(reply->body);
@@ -324,11 +389,28 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
 Task<> FailureDetector::test_suspect(ServerIndex server_index) {
   Server& server = servers_[server_index];
   const uint64_t initial_sequence = server.response_sequence;
-  tasks_.spawn(send_heartbeat(server_index));
-  co_await sleep_for(loop_,
-                     std::min(kMinSuspectTimeout + (2 * server.latency), kMaxSuspectTimeout));
+  const TimePoint start_time = loop_.get_time();
+  if (start_time >= suspect_poll_time_ + kMinSuspectPollInterval) {
+    suspect_poll_time_ = start_time;
+    suspect_poll_mark_ = poll_servers();
+  } else {
+    tasks_.spawn(send_heartbeat(server_index));
+  }
+  const uint64_t mark = suspect_poll_mark_;
+  // The other servers' responses to this poll may raise the timeout.
+  TimePoint deadline = start_time;
+  while (server.response_sequence == initial_sequence &&
+         deadline < start_time + get_suspect_timeout(server)) {
+    deadline = start_time + get_suspect_timeout(server);
+    co_await sleep_for(loop_, deadline - loop_.get_time());
+  }
+  // If this loop is late, the response may be in its queue.
+  co_await sleep_for(loop_, std::min(loop_.get_time() - deadline, kMaxSuspectTimeout));
   server.is_suspected = false;
-  if (server.response_sequence != initial_sequence || !is_writable_without(server_index)) co_return;
+  if (server.response_sequence != initial_sequence || is_silence_common(server_index, mark) ||
+      !is_writable_without(server_index)) {
+    co_return;
+  }
   server.is_unresponsive = true;
   publish_verdicts();
 }

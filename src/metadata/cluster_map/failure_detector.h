@@ -7,6 +7,7 @@
 #include "metadata/cluster_map/cluster_map_service.h"
 #include "metadata/cluster_map/map_planner.h"
 #include "metadata/cluster_map/slowness_detector.h"
+#include "rpc/data_plane/decaying_peak.h"
 
 namespace capfs {
 
@@ -21,7 +22,7 @@ class FailureDetector {
 
   // Call after each change to the map, and once at the start.
   void handle_map_change();
-  void handle_suspicion(const proto::SuspectDataServer& report, Role reporter_role);
+  void handle_suspicion(const proto::SuspectDataServer& report);
   void handle_lag_report(const proto::ReportLaggingMember& report);
   // Sends a heartbeat to each server at once. Returns a mark for has_completed_poll().
   uint64_t poll_servers();
@@ -41,7 +42,7 @@ class FailureDetector {
     uint64_t failure_sequence = 0;
     TimePoint response_time;  // Initially the start of the term.
     TimePoint responsive_since;
-    Duration latency{};
+    DecayingPeak latency{/*half_life=*/3s};  // Of the heartbeats.
     int consecutive_failure_count = 0;
     bool is_unresponsive = false;
     bool is_refusing = false;  // The last heartbeat failed quickly, as when the process is gone.
@@ -64,6 +65,13 @@ class FailureDetector {
   // True if the members that are down need not be sources for `report`.
   bool can_omit_down_members(const proto::CopysetReport& report) const;
   Duration get_down_duration(const Server& server) const;
+  // The median of the recent heartbeat latencies of the servers that answer.
+  Duration get_common_latency() const;
+  void detect_overload();
+  Duration get_heartbeat_timeout() const;
+  Duration get_suspect_timeout(const Server& server) const;
+  // True if most other servers that count as responsive have not answered since `mark` either.
+  bool is_silence_common(ServerIndex server_index, uint64_t mark) const;
   void exclude_server(Server& server, Duration min_duration);
   void publish_verdicts();
   Task<> run_heartbeats();
@@ -77,6 +85,11 @@ class FailureDetector {
   std::function<void()> change_handler_;
   std::deque<Server> servers_;  // A deque, because suspended tasks refer to its elements.
   uint64_t next_sequence_ = 1;
+  // Until then, a silence may be the start of a general overload.
+  TimePoint overload_end_time_ = TimePoint::min();
+  // Of the last poll for a suspect.
+  uint64_t suspect_poll_mark_ = 0;
+  TimePoint suspect_poll_time_ = TimePoint::min();
   TaskScope tasks_;
 };
 

@@ -25,9 +25,9 @@ class AttemptGroup {
     tasks_.spawn(run_attempt(&pending_.back(), std::move(task)));
   }
 
-  // Removes and returns a finished attempt, or returns nullopt after kDataPollInterval.
-  Task<std::optional<Attempt>> take_finished_attempt() {
-    if (find_finished() == pending_.end()) co_await finished_.wait_for(kDataPollInterval);
+  // Removes and returns a finished attempt, or returns nullopt after `timeout`.
+  Task<std::optional<Attempt>> take_finished_attempt(Duration timeout = kDataPollInterval) {
+    if (find_finished() == pending_.end()) co_await finished_.wait_for(timeout);
     const auto finished = find_finished();
     if (finished == pending_.end()) co_return std::nullopt;
     Attempt attempt = std::move(*finished);

@@ -6,11 +6,14 @@
 
 #include "base/cluster_config.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "protocol/cluster.pb.h"
 
 namespace capfs {
 
 inline constexpr uint32_t kClusterMapFormatVersion = 1;
+// The longest wait of a GetClusterMapRequest with `waits_for_change`.
+inline constexpr Duration kMapHoldDuration = 1s;
 
 // An index into ClusterMap::servers.
 using ServerIndex = uint32_t;

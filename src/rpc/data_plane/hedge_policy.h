@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/event_loop.h"
+#include "rpc/data_plane/token_bucket.h"
 
 namespace capfs {
 
@@ -9,8 +10,7 @@ namespace capfs {
 // so a saturated link gets almost no extra load.
 class HedgePolicy {
  public:
-  HedgePolicy(EventLoop& loop, Duration minimum_delay)
-      : loop_(loop), minimum_delay_(minimum_delay), refill_time_(loop.get_time()) {}
+  HedgePolicy(EventLoop& loop, Duration minimum_delay);
 
   void record_latency(Duration latency);
   // Returns true, and charges the budget, if a request that was last sent at `send_time` and has
@@ -18,14 +18,11 @@ class HedgePolicy {
   bool admit_hedge(TimePoint send_time, int hedge_count);
 
  private:
-  static constexpr double kMaxTokenCount = 4;
-
   EventLoop& loop_;
   Duration minimum_delay_;
   Duration mean_latency_{};
   Duration latency_deviation_{};
-  double token_count_ = kMaxTokenCount;
-  TimePoint refill_time_;
+  TokenBucket budget_;
 };
 
 }  // namespace capfs

@@ -264,7 +264,9 @@ void SimulatedTransport::drain_queues(const SocketPointer& socket) {
     const SocketPointer peer = socket->get_open_peer();
     socket->is_waiting_for_window = peer && peer->unread_bytes >= kWindowBytes;
     if (socket->is_waiting_for_window) return;
-    transmit_frame(socket, queue->pop_frame());
+    if (Frame frame = queue->pop_frame(); frame.claim_for_sending()) {
+      transmit_frame(socket, std::move(frame));
+    }
   }
   socket->is_drain_scheduled = true;
   loop_.schedule_event(socket->busy_until - get_time(), [this, socket] {
