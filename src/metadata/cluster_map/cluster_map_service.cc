@@ -193,8 +193,7 @@ class ClusterMapService final : public ReplicatedService {
 
   Task<Result<Reply<proto::GetDataSpaceResponse>>> get_space() {
     CAPFS_CO_RETURN_IF_ERROR(check_leading());
-    CAPFS_CO_ASSIGN_OR_RETURN(auto space, compute_data_space(detector_->get_responses(),
-                                                             std::max(count_replicas(map_), 1U)));
+    CAPFS_CO_ASSIGN_OR_RETURN(auto space, compute_data_space(map_, detector_->get_responses()));
     co_return Reply<proto::GetDataSpaceResponse>{.body = std::move(space)};
   }
 

@@ -156,18 +156,20 @@ proto::GetDataStatusResponse compute_data_status(const proto::ClusterMap& map,
   return status;
 }
 
-Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses responses,
-                                                       uint32_t replica_count) {
+Result<proto::GetDataSpaceResponse> compute_data_space(const proto::ClusterMap& map,
+                                                       HeartbeatResponses responses) {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   uint32_t up_count = 0;
-  for (const proto::HeartbeatResponse* response : responses) {
-    if (response == nullptr) continue;
+  for (int index = 0; index < map.servers_size(); ++index) {
+    const proto::HeartbeatResponse* response = responses[index];
+    if (response == nullptr || !is_in_service(map.servers(index))) continue;
     total_bytes += response->total_bytes();
     available_bytes += response->available_bytes();
     ++up_count;
   }
   if (up_count == 0) return make_error(ErrorCode::kBusy, "no data server is up");
+  const uint32_t replica_count = std::max(count_replicas(map), 1U);
   proto::GetDataSpaceResponse space;
   space.set_total_bytes(total_bytes / std::min(replica_count, up_count));
   space.set_available_bytes(available_bytes / std::min(replica_count, up_count));

@@ -17,8 +17,8 @@ proto::GetDataStatusResponse compute_data_status(const proto::ClusterMap& map,
                                                  HeartbeatResponses responses,
                                                  const proto::GetDataStatusRequest& request);
 
-// Counts the servers that are up. Fails with kBusy if there is none.
-Result<proto::GetDataSpaceResponse> compute_data_space(HeartbeatResponses responses,
-                                                       uint32_t replica_count);
+// Counts the servers that are up and in service. Fails with kBusy if there is none.
+Result<proto::GetDataSpaceResponse> compute_data_space(const proto::ClusterMap& map,
+                                                       HeartbeatResponses responses);
 
 }  // namespace capfs
