@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 
+#include "base/cluster_config.h"
 #include "base/ids.h"
 #include "base/units.h"
 
@@ -24,6 +25,9 @@ struct ClientRecords {
 
   // See InodeTable::take_unreported_loss().
   std::atomic<bool> has_unreported_loss;
+
+  // By shard. In another incarnation, the kernel's inode IDs would name other files or versions.
+  std::array<std::atomic<uint64_t>, kMaxShardCount> incarnations;
 
   // Each change of the proto::SessionFile fills the other copy, and then increases the count.
   std::atomic<uint64_t> session_change_count;

@@ -30,6 +30,7 @@ constexpr int kCloseAttemptsAtShutdown = 3;
 Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
                  const ClusterConfig& config, ShardId shard_id, std::string client_name,
                  uint64_t mount_id, SessionListener& listener, RenewalSchedule& renewal_schedule,
+                 std::atomic<uint64_t>& incarnation,
                  std::vector<proto::CloseSessionRequest> previous_closes)
     : loop_(loop),
       endpoint_(endpoint),
@@ -37,6 +38,7 @@ Session::Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics,
       client_name_(std::move(client_name)),
       mount_id_(mount_id),
       listener_(listener),
+      incarnation_(incarnation),
       leader_(endpoint, config, shard_id),
       lost_session_count_(
           metrics.add_counter("capfs_client_lost_sessions_total",

@@ -75,7 +75,7 @@ class Session {
   // first.
   Session(EventLoop& loop, RpcEndpoint& endpoint, Metrics& metrics, const ClusterConfig& config,
           ShardId shard_id, std::string client_name, uint64_t mount_id, SessionListener& listener,
-          RenewalSchedule& renewal_schedule,
+          RenewalSchedule& renewal_schedule, std::atomic<uint64_t>& incarnation,
           std::vector<proto::CloseSessionRequest> previous_closes);
 
   // True if capabilities may be used at this moment.
@@ -261,6 +261,7 @@ class Session {
   const std::string client_name_;
   const uint64_t mount_id_;
   SessionListener& listener_;
+  std::atomic<uint64_t>& incarnation_;  // 0 until the mount has had a session with the shard.
   LeaderClient leader_;
   Counter& lost_session_count_;
   Counter& lease_lapse_count_;
@@ -277,7 +278,6 @@ class Session {
   uint64_t loss_query_generation_ = 0;
   std::optional<Error> refusal_;  // Of the certificate, since the last session ended.
   uint64_t generation_ = 0;
-  uint64_t incarnation_ = 0;
 
   Duration lease_duration_;
   // True from a renewal until the invalidation that follows `serve_deadline_` starts.

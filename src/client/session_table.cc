@@ -80,9 +80,11 @@ Session& SessionTable::get_session(ShardId shard_id) {
     retain_session(record_, shard_id);
     auto closes = make_close_requests(record_, shard_id, options_.synced_files);
     if (!closes.empty()) closes.front().set_has_reported_uses(inherits_uses_);
+    auto& incarnation = options_.records != nullptr ? options_.records->incarnations.at(shard_id)
+                                                    : incarnations_[shard_id];
     session = std::make_unique<Session>(loop_, endpoint_, metrics_, config_, shard_id,
                                         options_.client_name, make_mount_id(options_.instance_id),
-                                        listener_, renewal_schedule_, closes);
+                                        listener_, renewal_schedule_, incarnation, closes);
     if (!closes.empty()) tasks_.spawn(forget_predecessors(session.get()));
   }
   return *session;

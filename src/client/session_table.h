@@ -57,6 +57,7 @@ class SessionTable {
   bool is_writing_record_ = false;
   Result<void> record_result_;
   RenewalSchedule renewal_schedule_;
+  std::map<ShardId, std::atomic<uint64_t>> incarnations_;  // Unused with ClientOptions::records.
   std::map<ShardId, std::unique_ptr<Session>> sessions_;
   TaskScope tasks_;
 };

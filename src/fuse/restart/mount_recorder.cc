@@ -20,13 +20,17 @@ MountRecorder::MountRecorder(EventLoop& loop, Client& client, RestartState& stat
 
 std::vector<std::pair<FileHandle, HandleRecord>> MountRecorder::take_inherited_handles() {
   std::vector<std::pair<FileHandle, HandleRecord>> handles = handles_.list_records();
-  for (auto& [handle, record] : handles) {
-    const int access_mode = record.flags & O_ACCMODE;
-    if (access_mode != O_RDONLY && unsaved_files_.find_record(record.inode_id) != nullptr) {
-      record.has_lost_writes = true;
-    }
-    if (access_mode == O_RDWR &&
+  std::set<InodeId> lost_page_inode_ids;
+  for (const auto& [handle, record] : handles) {
+    if ((record.flags & O_ACCMODE) == O_RDWR &&
         (state_.has_unlisted_lost_pages || state_.lost_page_nodes.may_contain(record.node_id))) {
+      lost_page_inode_ids.insert(record.inode_id);
+    }
+  }
+  for (auto& [handle, record] : handles) {
+    if ((record.flags & O_ACCMODE) != O_RDONLY &&
+        (unsaved_files_.find_record(record.inode_id) != nullptr ||
+         lost_page_inode_ids.contains(record.inode_id))) {
       record.has_lost_writes = true;
     }
     add_handle(handle, record);
