@@ -51,8 +51,11 @@ void add_client_options(Command command, MountProcessOptions& options) {
   command.add_flag({"--batch-creates", "Return from a burst of creates before they are saved"},
                    client.batches_creates);
   command.add_text({"--spooled-programs",
-                    "Programs whose new write-once files use passthrough, such as tar,mkfs.*"},
+                    "Programs whose new write-once files use passthrough, such as tar,zstd"},
                    options.spooled_programs);
+  command.add_flag(
+      {"--allow-ineffective-msync", "Also spool O_RDWR opens, although msync() cannot save them"},
+      options.allows_ineffective_msync);
   command.add_choice({"--compression", "Whether to compress the file data that this mount writes"},
                      options.compression_mode_name, kCompressionModeNames);
   command.add_flag({"--pieces-on-fast-links", "Transfer only the new pieces of a file on any link"},

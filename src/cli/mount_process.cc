@@ -180,8 +180,9 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
   fuse::PinnedPageMonitor pinned_pages(loop, client, kernel, invalidator.get_pages(), nodes,
                                        resources.tracers.pins);
   invalidator.set_pinned_pages(&pinned_pages);
-  fuse::SpoolTable spools(loop, client, connection, kernel, metrics,
-                          {options.cache_directory, list_spooled_programs(options)});
+  fuse::SpoolTable spools(
+      loop, client, connection, kernel, metrics,
+      {options.cache_directory, list_spooled_programs(options), options.allows_ineffective_msync});
   fuse::MountRecorder recorder(loop, client, restart);
   fuse::RequestRouter router({loop,
                               client,

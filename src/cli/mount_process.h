@@ -28,11 +28,15 @@ struct MountProcessOptions {
   // Makes close() of a writable descriptor wait like fsync(). Implied by an ineffective syncfs().
   bool should_wait_on_close = false;
   // Comma-separated patterns of the programs that write new write-once files through passthrough.
-  // That makes tar and mkfs 3 to 5 times as fast. It is off because msync() and RWF_DSYNC of those
+  // That makes tar and mkfs 3 to 5 times as fast. It is off because RWF_SYNC and RWF_DSYNC of those
   // programs save nothing, a synced file is incomplete if its client dies before the close, and
   // EROFS needs a loop device. Turn it on for tools that write archives and images in small calls.
   // See journal/spooled-writes.md.
   std::string spooled_programs;
+  // Also spools their O_RDWR descriptors, which mkfs uses. Off, because msync() then succeeds and
+  // saves nothing. Turn it on if none of the programs maps its output. See
+  // journal/bugs/kb691-spooled-sync-saves-nothing.md.
+  bool allows_ineffective_msync = false;
   // The value of --peers, which replaces `client_options.peer_mode`.
   std::string peer_mode_name = "auto";
   // The same for --compression and `client_options.compression_mode`.

@@ -9,7 +9,8 @@ from harness import CAPFS, LIBC, Cluster, run_command, wait_until
 
 MIB = 1 << 20
 SPOOLED_PROGRAM = "spooled"
-DEV_OPTIONS = ("--shards", "1", "--spooled-programs", "tar,mkfs.*," + SPOOLED_PROGRAM)
+WRITE_ONLY_DEV_OPTIONS = ("--shards", "1", "--spooled-programs", "tar,mkfs.*," + SPOOLED_PROGRAM)
+DEV_OPTIONS = (*WRITE_ONLY_DEV_OPTIONS, "--allow-ineffective-msync")
 
 
 def set_program_name(name: str) -> None:

@@ -96,9 +96,11 @@ SpoolTable::SpoolTable(EventLoop& loop, Client& client, Connection& connection, 
                                         "Bytes copied from spool files, including repetitions")),
       spool_gauge_(metrics.add_gauge("capfs_fuse_spool_files", "Spool files that exist")) {}
 
-// The kernel would execute a synchronous write, and an msync(), on the spool file alone.
+// The kernel would execute a synchronous write, and an msync(), on the spool file alone. Only an
+// O_RDWR descriptor can have a shared writable mapping.
 bool SpoolTable::can_use_spool(const Request& request, int flags) const {
   if ((flags & (O_DSYNC | O_DIRECT)) != 0) return false;
+  if ((flags & O_ACCMODE) == O_RDWR && !options_.allows_ineffective_msync) return false;
   const std::string name = request.read_caller_name();
   return std::ranges::any_of(options_.program_patterns, [&](const std::string& pattern) {
     return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;

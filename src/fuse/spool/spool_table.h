@@ -23,6 +23,8 @@ class SpoolTable {
     std::filesystem::path directory;
     // Of fnmatch(), for the name of the opening thread. Without one, no file is spooled.
     std::vector<std::string> program_patterns;
+    // Also spools O_RDWR descriptors, whose shared mappings msync() cannot save.
+    bool allows_ineffective_msync = false;
   };
 
   // An open or a truncation that is running, or the resulting descriptor.
