@@ -16,3 +16,9 @@ read-ahead and faults, and evicts the pages from that offset. Reusing `padding_o
 
 **Test.** `tests/kernels/reproductions/read_ahead_past_new_end_caches_zeros.py` in a guest: 4 and 67 of 150 rounds were wrong before, and 0 in two runs after.
 It passed on the development machine's kernel without the fix (one run), so only `scripts/test-kernels.sh` runs it.
+
+**Attempt to show the remainder.** `hidden_read_ahead_caches_zeros.py` has readers that the barrier misses. On the development machine's Linux 7.3, it found no wrong page in 309 rounds with 8 readers, in 487 with 32,
+or in 110 with a delay of 0.1 s between the eviction and the growth. It is marked as a race, and has not run in a guest. If the opener itself is hidden, each round ended with `SIGBUS` after a second, and none with zeros.
+
+No further fix was built, because no test here could tell whether it works. The kernel decides on the zeros when it reads a page, so only a reader that continues between the eviction and the growth should matter.
+An invalidation after the growth would leave the zeros visible only until it ends, but a local write raises the size after the daemon's reply.
