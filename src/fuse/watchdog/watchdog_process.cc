@@ -26,6 +26,7 @@
 #include "fuse/watchdog/handover.h"
 #include "fuse/watchdog/invalidation_splitter.h"
 #include "fuse/watchdog/job_thread.h"
+#include "fuse/watchdog/priority_booster.h"
 #include "fuse/watchdog/request_relay.h"
 #include "fuse/watchdog/resident_memory.h"
 
@@ -259,6 +260,18 @@ class WatchdogProcess {
     return false;
   }
 
+  // A deadline that is renewed in time stays 0.6 leases away, and the shard evicts the session 0.2
+  // leases after it. Thread-safe.
+  bool is_renewal_overdue() const {
+    const TimePoint now = read_boot_time();
+    const Duration lease = resources_.lease_duration;
+    return std::ranges::any_of(
+        std::span(resources_.state->deadlines).first(handled_deadlines_.size()),
+        [&](TimePoint deadline) {
+          return deadline > now - (lease / 5) && deadline < now + (lease / 2);
+        });
+  }
+
   bool take_expired_deadlines() {
     const TimePoint now = read_boot_time();
     bool has_expired = false;
@@ -466,6 +479,9 @@ class WatchdogProcess {
   std::list<JobThread> invalidation_threads_;
   JobThread gate_thread_{[this] { update_gate(); }};
   ThreadPool pool_{"capfs-watchdog", kPoolThreadCount};
+  PriorityBooster booster_{resources_.daemon_id,
+                           std::min(resources_.lease_duration / 40, kMaxSleepDuration),
+                           [this] { return !is_daemon_dead_ && is_renewal_overdue(); }};
 };
 
 // Forks, so that neither the read gate nor the next mount waits for a server.
