@@ -19,7 +19,7 @@ In the second case at most one of the four answers is from an old disk, so one i
 is not an old copy, so the operator decides, with `override-restart-wait`. A start of all five takes one more query interval, 100 ms.
 
 **Limit.** The old disks must be a minority of every membership since their copies. Two copies from the time when the group had three voters
-form a majority of that group.
+form a majority of that group; see [KB578](kb578-old-disks-of-smaller-group.md).
 
 **Tests.** `two_old_disks_lose_synced_file.py`, `RestartRuleTest.TwoOldDisksDoNotConfirmEachOther`,
 `RestartRuleTest.AnswerDoesNotCountTogetherWithThatOfLaterProcess` and `RandomClusterTest.IsSafeWithTwoOldDisks`.

@@ -93,6 +93,13 @@ class Node {
   // may be lost.
   void override_restart_wait() { restart_rule_.override_wait(); }
 
+  // True while the restart rule depends on set_possible_hosts().
+  bool needs_possible_hosts() const { return restart_rule_.needs_possible_hosts(); }
+  // The servers that may hold a replica of this group, with or without the known members.
+  void set_possible_hosts(std::set<ServerIndex> server_indices) {
+    restart_rule_.set_possible_hosts(std::move(server_indices));
+  }
+
   // While true, the node does not campaign, and as a leader it steps down at the next tick.
   void set_state_machine_stalled(bool is_stalled) { is_state_machine_stalled_ = is_stalled; }
 

@@ -16,6 +16,9 @@ struct Options {
   // Must differ at every start of a process: it also identifies restart queries.
   uint64_t random_seed = 0;
 
+  // The host calls Node::set_possible_hosts(). Otherwise only the known members count.
+  bool reports_possible_hosts = false;
+
   uint32_t heartbeat_ticks = 4;
   uint32_t min_election_ticks = 20;
   uint32_t max_election_ticks = 36;

@@ -18,6 +18,7 @@ RestartRule::RestartRule(ReplicaState& state, bool is_restarted)
     : state_(state),
       restart_state_(is_restarted ? RestartState::kWaiting : RestartState::kComplete),
       query_id_(state.random()) {
+  if (!state.options.reports_possible_hosts) possible_hosts_.emplace();
   update_state();
 }
 
@@ -30,6 +31,7 @@ std::set<ServerIndex> RestartRule::list_servers_to_query() const {
   }
   // The disk may be older than every current member, or than any membership.
   for (const auto& [server_index, epoch] : peer_epochs_) servers.insert(server_index);
+  servers.merge(list_missing_hosts());
   servers.erase(state_.options.server_index);
   return servers;
 }
@@ -207,6 +209,46 @@ bool RestartRule::is_covered(const Membership& membership) const {
          std::ranges::none_of(membership, is_missing_voter);
 }
 
+std::optional<size_t> RestartRule::compute_hidden_group_size() const {
+  const Membership membership = find_newest_answer(/*is_voter_required=*/false).membership;
+  const size_t voter_count = count_voters(membership);
+  // Of two voters, one true disk shows each server that can have been promoted.
+  const size_t old_disk_count = std::max(std::min<size_t>(voter_count, 2), (voter_count + 1) / 2);
+  const size_t restarted_count = std::ranges::count_if(membership, [&](const Member& member) {
+    return member.is_voter &&
+           (member.server_index == state_.options.server_index ||
+            (answers_.contains(member.server_index) && !has_verified_answer(member)));
+  });
+  if (voter_count == 0 || restarted_count < old_disk_count) return std::nullopt;
+  return (2 * old_disk_count) + 1;
+}
+
+std::set<ServerIndex> RestartRule::list_missing_hosts() const {
+  const std::optional<size_t> group_size = compute_hidden_group_size();
+  if (!group_size || !possible_hosts_) return {};
+  // A server that has ever been promoted answers with a log in which it is a member.
+  const auto has_answered = [&](ServerIndex server_index) {
+    return server_index == state_.options.server_index || answers_.contains(server_index);
+  };
+  std::set<ServerIndex> servers = *possible_hosts_;
+  std::erase_if(servers, has_answered);
+  const Membership membership = find_newest_answer(/*is_voter_required=*/false).membership;
+  for (const Member& member : membership) servers.insert(member.server_index);
+  if (servers.size() < *group_size) return {};
+  std::erase_if(servers, has_answered);
+  return servers;
+}
+
+bool RestartRule::needs_possible_hosts() const {
+  return restart_state_ == RestartState::kWaiting && compute_hidden_group_size() &&
+         (!possible_hosts_ || !list_missing_hosts().empty());
+}
+
+void RestartRule::set_possible_hosts(std::set<ServerIndex> server_indices) {
+  possible_hosts_ = std::move(server_indices);
+  update_state();
+}
+
 void RestartRule::update_state() {
   if (restart_state_ == RestartState::kComplete) return;
   // Only a voter's log sets the limit for candidates: a learner may hold an uncommitted entry that
@@ -217,7 +259,7 @@ void RestartRule::update_state() {
   if (has_enough_answers) min_candidate_position_ = newest_voter.position;
 
   if (restart_state_ == RestartState::kWaiting) {
-    if (!has_enough_answers) return;
+    if (!has_enough_answers || needs_possible_hosts()) return;
     end_wait();
   }
   if (state_.log.get_durable_state().last_position >= min_candidate_position_) override_wait();

@@ -20,6 +20,10 @@ namespace capfs::raft {
 // A group of five or more tolerates several old disks, so another restarted replica may have
 // forgotten the same entry. Its answer counts only together with those of all other voters, from
 // processes that ran at one time: the disks that were old at that time are a minority.
+//
+// A minority of a group that has grown can be a majority of the membership that the old disks have.
+// So restarted replicas that only confirm each other also need the answers of the servers on which
+// a larger group could exist.
 class RestartRule {
  public:
   RestartRule(ReplicaState& state, bool is_restarted);
@@ -39,6 +43,9 @@ class RestartRule {
   // Call when the durable log has changed.
   void update_state();
   void override_wait();
+  // See Node for these two.
+  bool needs_possible_hosts() const;
+  void set_possible_hosts(std::set<ServerIndex> server_indices);
 
  private:
   struct Answer {
@@ -61,6 +68,11 @@ class RestartRule {
   bool has_current_answer(const Member& member) const;
   bool is_covered(const Membership& membership) const;
   bool is_covered(const Answer& answer) const;
+  // Returns the size of the smallest group in which the restarted voters could be a minority with
+  // old disks that hides the group from this replica, if they suffice for that.
+  std::optional<size_t> compute_hidden_group_size() const;
+  // The servers that must answer to rule out such a group.
+  std::set<ServerIndex> list_missing_hosts() const;
   std::vector<ServerIndex> list_silent_servers_with_newer_log() const;
   std::set<ServerIndex> list_servers_to_query() const;
   void end_wait();
@@ -72,6 +84,7 @@ class RestartRule {
   uint64_t query_round_ = 0;
   bool has_leader_ = false;
   std::map<ServerIndex, Answer> answers_;
+  std::optional<std::set<ServerIndex>> possible_hosts_;
   LogPosition min_candidate_position_;
   Term min_vote_term_ = 0;
 

@@ -121,6 +121,58 @@ TEST(RestartRuleTest, TwoOldDisksDoNotConfirmEachOther) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(1).applied_index > index; }));
 }
 
+// The parameter is the initial number of voters. Two more are added while the third is isolated.
+class GrownGroupTest : public testing::TestWithParam<ServerIndex> {};
+
+TEST_P(GrownGroupTest, OldDisksOfTheSmallerGroupWaitForTheAddedServers) {
+  const ServerIndex voter_count = GetParam();
+  const ServerIndex old_disk_count = (voter_count + 1) / 2;
+  const std::vector<ServerIndex> added_servers{voter_count, voter_count + 1};
+  TestCluster cluster(voter_count, {.reports_possible_hosts = true}, /*spare_count=*/2);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.run_ticks(kRecoveryTicks);
+  const std::array old_disks{cluster.get_server(0).disk, cluster.get_server(1).disk};
+  if (voter_count == 3) cluster.isolate_server(2);
+  for (const ServerIndex server : added_servers) {
+    const ReplicaId replica_id = cluster.get_replica_id(server);
+    Node& leader = cluster.get_node(0);
+    ASSERT_TRUE(
+        cluster.run_until([&] { return leader.add_learner(replica_id, server).has_value(); }));
+    ASSERT_TRUE(cluster.run_until([&] { return leader.promote_learner(replica_id).has_value(); }));
+  }
+  const LogIndex index = cluster.replicate_command(0);
+  cluster.run_ticks(kRecoveryTicks);
+
+  cluster.should_drop = [&](const Message& message) {
+    return std::max(message.from_server_index(), message.to_server_index()) >= voter_count;
+  };
+  for (ServerIndex server = 0; server < old_disk_count; ++server)
+    cluster.restart_server(server, old_disks.at(server));
+  cluster.run_ticks(kRecoveryTicks);
+  for (ServerIndex server = 0; server < old_disk_count; ++server) {
+    ASSERT_TRUE(cluster.get_node(server).needs_possible_hosts());
+    cluster.get_node(server).set_possible_hosts({added_servers.begin(), added_servers.end()});
+  }
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_FALSE(cluster.find_leader());
+  EXPECT_EQ(cluster.get_status(0).unanswered_servers, added_servers);
+  cluster.should_drop = nullptr;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(0).applied_index > index; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(VoterCounts, GrownGroupTest, testing::Values(1, 3));
+
+TEST(RestartRuleTest, OneSilentServerOutsideTheGroupDelaysNoRestart) {
+  TestCluster cluster(3, {.reports_possible_hosts = true}, /*spare_count=*/1);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.crash_server(3);
+  for (const ServerIndex server : {0, 1, 2}) {
+    cluster.restart_server(server);
+    cluster.get_node(server).set_possible_hosts({0, 1, 2, 3});
+  }
+  EXPECT_TRUE(cluster.elect_leader(0));
+}
+
 // Three disks are old in turn, but never more than two at a time.
 TEST(RestartRuleTest, AnswerDoesNotCountTogetherWithThatOfLaterProcess) {
   TestCluster cluster(5);

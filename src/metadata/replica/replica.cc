@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "metadata/replica/group_formation.h"
+#include "metadata/replica/host_survey.h"
 #include "metadata/replica/leader_placement.h"
 #include "metadata/replica/membership_repair.h"
 #include "metadata/replica/node_driver.h"
@@ -214,6 +215,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
                                            std::move(opened.log_store));
     TaskScope background_tasks;
     background_tasks.spawn(repair_membership(components_, driver_.get(), get_incarnation()));
+    background_tasks.spawn(report_possible_hosts(components_, driver_.get()));
     background_tasks.spawn(balance_leadership(components_, driver_.get()));
     background_tasks.spawn(replace_stalled_leader(components_, driver_.get()));
     if (opened.has_damaged_state) background_tasks.spawn(remove_damaged_state());

@@ -124,6 +124,7 @@ Result<OpenedReplica> ReplicaStorage::open_state(const OpenSeeds& seeds) {
   }
   raft::Options raft_options = options_.raft_options;
   raft_options.server_index = options_.server_index;
+  raft_options.reports_possible_hosts = true;
   raft_options.random_seed = seeds.node_seed;
   raft_options.max_command_bytes = kMaxCommandBytes + kCommandHeaderBytes;
 

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "metadata/topology/creation_token.h"
-#include "protocol/data.pb.h"
 #include "rpc/topology/topology.h"
 
 namespace capfs {
@@ -25,7 +24,8 @@ Task<> query_data_server(RpcEndpoint* endpoint, Address address, Duration timeou
   if (reply) responses->push_back(std::move(reply->body));
 }
 
-// Returns the responses that arrive within `timeout`.
+}  // namespace
+
 Task<Responses> survey_data_servers(EventLoop* loop, RpcEndpoint* endpoint,
                                     std::vector<ServerConfig> servers, Duration timeout) {
   Responses responses;
@@ -37,8 +37,6 @@ Task<Responses> survey_data_servers(EventLoop* loop, RpcEndpoint* endpoint,
   co_await wait_for_all(*loop, std::move(queries));
   co_return responses;
 }
-
-}  // namespace
 
 Task<> fetch_topology_through_data_servers(EventLoop* loop, RpcEndpoint* endpoint,
                                            ClusterConfig* config, Duration timeout) {
@@ -56,9 +54,9 @@ Task<> fetch_topology_through_data_servers(EventLoop* loop, RpcEndpoint* endpoin
     }
   }
   if (other_config.metadata_servers.empty()) co_return;
-  if (co_await fetch_topology(loop, endpoint, &other_config, timeout)) {
-    *config = std::move(other_config);
-  }
+  // Without a newer topology, `other_config` keeps its version, and nothing is installed.
+  if (co_await fetch_topology(loop, endpoint, &other_config, timeout))
+    std::ignore = install_topology(encode_topology(other_config), *config);
 }
 
 Task<Result<void>> FirstSessionGuard::check_file_system() {

@@ -4,8 +4,13 @@
 // whether its cluster already has a file system. See docs/protocol/topology.md.
 
 #include "metadata/replica/replicated_service.h"
+#include "protocol/data.pb.h"
 
 namespace capfs {
+
+// Asks each of `servers` for its file system. Returns the responses that arrive within `timeout`.
+Task<std::vector<proto::PingDataServerResponse>> survey_data_servers(
+    EventLoop* loop, RpcEndpoint* endpoint, std::vector<ServerConfig> servers, Duration timeout);
 
 // Like fetch_topology(), but asks the metadata servers that the data servers of `config` know.
 Task<> fetch_topology_through_data_servers(EventLoop* loop, RpcEndpoint* endpoint,

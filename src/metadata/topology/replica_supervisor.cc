@@ -330,6 +330,9 @@ Task<> ReplicaSupervisor::run_polls() {
     // The root shard may have moved to servers that this one does not expect.
     if (!co_await confirm_topology() && loop_.get_time() - fetch_time >= kRetryDelay) {
       std::ignore = co_await fetch_topology(&loop_, &endpoint_, &config_, kPollTimeout);
+      // An old disk may know none of the servers that have the current topology.
+      if (confirmed_version_ == 0 && config_.topology_version != 0)
+        co_await fetch_topology_through_data_servers(&loop_, &endpoint_, &config_, kPollTimeout);
       fetch_time = loop_.get_time();
     }
     if (previous_versions != std::pair(config_.topology_version, confirmed_version_)) {
