@@ -77,6 +77,32 @@ TEST_F(FileDataTest, DirtyDataSpillsStaysReadableAndBoundsTheWriter) {
   EXPECT_TRUE(has_content(read_file(get_reader(), "/image"), data));
 }
 
+TEST_F(FileDataTest, StalledSpillEvictsNoWriterAndDelaysNoOtherFile) {
+  start_cluster({.client_options = {.dirty_memory_bytes = 64 * kMiB}});
+  const std::string data = generate_bytes(112 * kMiB);
+  SimulatedClient& writer = get_writer();
+  const FileHandle handle = open_file(writer, "/image", true);
+  hold_chunks(writer);
+  write_range(writer, handle, 0, data);
+  get_world().advance_time(1s);
+  ASSERT_GT(writer.get_metric("capfs_client_spilled_bytes_total"), 64 * kMiB);
+  SimulatedDisk& disk = writer.get_host().get_disk();
+  disk.set_conditions({.operation_delay = {60s, 60s}});
+  release_chunks(writer);
+  const auto read = get_reader().start(get_reader().read_file("/image"));
+
+  get_world().advance_time(2s);
+  const auto save = writer.start(writer.save_file("/other", generate_bytes(16 * kMiB)));
+  get_world().advance_time(5s);
+  EXPECT_TRUE(save.is_complete());
+  get_world().advance_time(40s);
+  EXPECT_FALSE(read.is_complete());
+  disk.set_conditions({});
+  get_world().advance_time(90s);
+  EXPECT_OK(sync_file(writer, handle));
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/image"), data));
+}
+
 TEST_F(FileDataTest, DamagedSpillIsLostWrite) {
   start_cluster({.client_options = {.dirty_memory_bytes = 36 * kMiB}});
   SimulatedClient& writer = get_writer();

@@ -75,11 +75,12 @@ class TieredCache final : public Cache {
     co_return slice;
   }
 
-  Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks) override {
+  Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks,
+                                              CacheReadDeadline deadline) override {
     if (!is_valid_range(blocks, kMaxBlockCount)) co_return std::nullopt;
     const EntryKey key{digest, EntryKind::kChunk};
     std::optional<BlockRun> run = find_resident_run(key, blocks);
-    if (!run) run = co_await read_from_disk(key, blocks, ReadStage::kChecksummed);
+    if (!run) run = co_await read_from_disk(key, blocks, ReadStage::kChecksummed, deadline);
     if (!run) co_return std::nullopt;
     co_return std::move(run->slice);
   }
@@ -211,10 +212,12 @@ class TieredCache final : public Cache {
     return key.kind == EntryKind::kChunk && recipes_.contains_chunk(key.digest);
   }
 
-  Task<std::optional<BlockRun>> read_from_disk(EntryKey key, BlockRange blocks, ReadStage stage) {
-    std::optional<BlockRun> run = co_await disk_.read_run(key, blocks, stage);
+  Task<std::optional<BlockRun>> read_from_disk(EntryKey key, BlockRange blocks, ReadStage stage,
+                                               CacheReadDeadline deadline) {
+    std::optional<BlockRun> run = co_await disk_.read_run(key, blocks, stage, deadline);
     if (run || !has_recipe(key)) co_return run;
-    std::optional<ChunkSlice> slice = co_await recipes_.read_blocks(key.digest, blocks, stage);
+    std::optional<ChunkSlice> slice =
+        co_await recipes_.read_blocks(key.digest, blocks, stage, deadline);
     if (!slice) co_return std::nullopt;
     co_return BlockRun{key, *std::move(slice)};
   }
@@ -234,11 +237,12 @@ class TieredCache final : public Cache {
   Task<std::optional<ChunkSlice>> read_entry(EntryKey key, BlockRange blocks) {
     std::vector<ChunkSlice> parts;
     Counter* hit_counter = &memory_hits_;
+    const CacheReadDeadline deadline{loop_.get_time()};
     while (blocks.begin < blocks.end) {
       std::optional<BlockRun> run = find_resident_run(key, blocks);
       if (!run) {
         if (contains_entry(key, blocks))
-          run = co_await read_from_disk(key, blocks, ReadStage::kHashed);
+          run = co_await read_from_disk(key, blocks, ReadStage::kHashed, deadline);
         if (!run) {
           misses_.Increment();
           co_return std::nullopt;

@@ -20,6 +20,16 @@ struct CacheOptions {
   uint64_t spill_bytes = 8 * kGiB;
 };
 
+inline constexpr Duration kCacheReadTimeout = 10s;
+
+// Limits all disk reads of one operation together. Those that would exceed it are misses.
+struct CacheReadDeadline {
+  TimePoint get_end_time() const { return start_time + timeout; }
+
+  TimePoint start_time;
+  Duration timeout = kCacheReadTimeout;
+};
+
 // What a pass over the disk cache has read or removed.
 struct CachePassResult {
   uint64_t entry_count = 0;
@@ -40,7 +50,7 @@ class SpilledChunk {
  public:
   virtual ~SpilledChunk() = default;
 
-  // Returns the whole verified chunk. An error means that the data is lost.
+  // Returns the whole verified chunk, without a timeout. An error means that the data is lost.
   virtual Task<Result<ChunkSlice>> read() = 0;
 };
 
@@ -60,7 +70,8 @@ class Cache {
                                                       BlockRange blocks) = 0;
   // Returns a prefix of `blocks` in its stored form, possibly without `data`. Only its CRC32C is
   // checked, so the caller must verify what it derives. Keeps nothing cached longer.
-  virtual Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks) = 0;
+  virtual Task<std::optional<ChunkSlice>> peek_blocks(Digest digest, BlockRange blocks,
+                                                      CacheReadDeadline deadline) = 0;
   // Returns true if the index of either tier has all of `blocks`. A read may still miss.
   virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;
   // Makes the verified `slice` readable at once, and writes it to disk in the background.

@@ -11,7 +11,6 @@ constexpr uint64_t kMaxConcurrentWriteCount = 8;
 constexpr uint64_t kMaxConcurrentReadCount = 16;
 // A spill keeps its chunk in memory until it ends, also if its caller has stopped waiting.
 constexpr uint64_t kMaxConcurrentSpillCount = 2 * kMaxConcurrentWriteCount;
-constexpr Duration kReadTimeout = 10s;
 constexpr int kMaxAttemptCount = 3;
 constexpr Duration kLogInterval = 10s;
 
@@ -137,7 +136,7 @@ void DiskTier::record_hit(const EntryKey& key, uint32_t block_index) {
 }
 
 Promise<Result<ChunkSlice>> DiskTier::start_read(const Entry& entry, BlockRange blocks,
-                                                 ReadStage stage) {
+                                                 ReadStage stage, TimePoint start_time) {
   Promise<Result<ChunkSlice>> promise(loop_);
   tasks_.spawn(run_read(
       [files = log_.get_files(*entry.segment), slot = entry.make_index_slot(), blocks,
@@ -145,13 +144,22 @@ Promise<Result<ChunkSlice>> DiskTier::start_read(const Entry& entry, BlockRange 
         // The last close of a removed file frees its storage, which must not happen on the loop.
         return std::exchange(files, nullptr)->read_blocks(slot, blocks, stage);
       },
-      promise));
+      start_time, promise));
   return promise;
 }
 
-Task<> DiskTier::run_read(ReadWork work, Promise<Result<ChunkSlice>> promise) {
+Task<> DiskTier::run_read(ReadWork work, TimePoint start_time,
+                          Promise<Result<ChunkSlice>> promise) {
+  const auto position = read_start_times_.insert(start_time);
   const Semaphore::Permit slot = co_await read_slots_.acquire();
   promise.set_value(co_await run_offloaded(loop_, WorkKind::kDisk, std::move(work)));
+  read_start_times_.erase(position);
+}
+
+bool DiskTier::is_overdue(CacheReadDeadline deadline) const {
+  if (!read_start_times_.empty())
+    deadline.start_time = std::min(deadline.start_time, *read_start_times_.begin());
+  return loop_.get_time() >= deadline.get_end_time();
 }
 
 void DiskTier::drop_entry(Entry& entry, const Error& error) {
@@ -162,10 +170,10 @@ void DiskTier::drop_entry(Entry& entry, const Error& error) {
   log_error("read", error);
 }
 
-Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks, ReadStage stage) {
-  if (overdue_read_ && overdue_read_->is_set()) overdue_read_.reset();
+Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks, ReadStage stage,
+                                                 CacheReadDeadline deadline) {
   // After a failure, another copy may exist: a relocated one, or one from before a restart.
-  for (int attempt = 0; attempt < kMaxAttemptCount && !overdue_read_; ++attempt) {
+  for (int attempt = 0; attempt < kMaxAttemptCount && !is_overdue(deadline); ++attempt) {
     Entry* entry = index_.find_entry(key, blocks.begin);
     if (entry == nullptr) break;
     const std::shared_ptr<Segment> segment = entry->segment->shared_from_this();
@@ -173,11 +181,12 @@ Task<std::optional<BlockRun>> DiskTier::read_run(EntryKey key, BlockRange blocks
     const BlockMask mask = make_block_mask(range);
     const bool is_verified = (entry->verified_blocks & mask) == mask;
     const auto read =
-        start_read(*entry, range, is_verified ? std::min(stage, ReadStage::kDecoded) : stage);
-    std::optional<Result<ChunkSlice>> slice = co_await read.wait_for(kReadTimeout);
-    if (!slice) {
-      overdue_read_ = read;
-    } else if (!*slice) {
+        start_read(*entry, range, is_verified ? std::min(stage, ReadStage::kDecoded) : stage,
+                   deadline.start_time);
+    std::optional<Result<ChunkSlice>> slice =
+        co_await read.wait_for(deadline.get_end_time() - loop_.get_time());
+    if (!slice) break;
+    if (!*slice) {
       drop_entry(*entry, slice->error());
     } else {
       if (stage == ReadStage::kHashed) entry->verified_blocks |= mask;
@@ -191,8 +200,9 @@ Task<Result<ChunkSlice>> DiskTier::read_pinned_entry(std::shared_ptr<Pin> /*pin*
                                                      const Entry* entry) {
   // This is the only copy of dirty data, so a transient error must not lose it.
   for (int attempt = 1;; ++attempt) {
-    Result<ChunkSlice> slice =
-        co_await start_read(*entry, entry->extent.get_blocks(), ReadStage::kHashed).wait();
+    Result<ChunkSlice> slice = co_await start_read(*entry, entry->extent.get_blocks(),
+                                                   ReadStage::kHashed, loop_.get_time())
+                                   .wait();
     if (slice || attempt == kMaxAttemptCount) co_return slice;
   }
 }
@@ -356,7 +366,7 @@ Task<> DiskTier::relocate_entry(Entry* entry) {
   const Extent extent = entry->extent;
   if (!log_.has_room(extent, WritePurpose::kRelocate)) co_return;
   Result<ChunkSlice> slice =
-      co_await start_read(*entry, extent.get_blocks(), ReadStage::kHashed).wait();
+      co_await start_read(*entry, extent.get_blocks(), ReadStage::kHashed, loop_.get_time()).wait();
   if (!slice) drop_entry(*entry, slice.error());
   if (!entry->is_linked || !log_.has_room(extent, WritePurpose::kRelocate)) co_return;
   const auto written = co_await append_entry(extent, std::move(*slice), WritePurpose::kRelocate);

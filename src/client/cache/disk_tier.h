@@ -25,9 +25,12 @@ class DiskTier {
   void record_hit(const EntryKey& key, uint32_t block_index);
 
   // Returns blocks that start at blocks.begin and may end before blocks.end. An entry that
-  // fails is dropped. Returns nullopt at once while an earlier read is past its timeout. A
+  // fails is dropped. Returns nullopt once is_overdue(deadline). A
   // process hashes each block only once.
-  Task<std::optional<BlockRun>> read_run(EntryKey key, BlockRange blocks, ReadStage stage);
+  Task<std::optional<BlockRun>> read_run(EntryKey key, BlockRange blocks, ReadStage stage,
+                                         CacheReadDeadline deadline);
+  // True after `deadline`, and while another operation has waited longer than its `timeout`.
+  bool is_overdue(CacheReadDeadline deadline) const;
 
   // Resumes when the data and its index slot are written. Must not be cancelled before the loop
   // stops. For a record, `slice` has the blocks [0, 1) and no block hashes.
@@ -50,8 +53,9 @@ class DiskTier {
     std::shared_ptr<Pin> pin;
   };
 
-  Promise<Result<ChunkSlice>> start_read(const Entry& entry, BlockRange blocks, ReadStage stage);
-  Task<> run_read(ReadWork work, Promise<Result<ChunkSlice>> promise);
+  Promise<Result<ChunkSlice>> start_read(const Entry& entry, BlockRange blocks, ReadStage stage,
+                                         TimePoint start_time);
+  Task<> run_read(ReadWork work, TimePoint start_time, Promise<Result<ChunkSlice>> promise);
   Task<Result<ChunkSlice>> read_pinned_entry(std::shared_ptr<Pin> pin, const Entry* entry);
   void drop_entry(Entry& entry, const Error& error);
   uint32_t get_epoch() const;
@@ -79,7 +83,8 @@ class DiskTier {
   std::multiset<Digest> unread_digests_;
   uint64_t inserted_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;
-  std::optional<Promise<Result<ChunkSlice>>> overdue_read_;
+  // For each pending disk read, the start of the operation that it belongs to.
+  std::multiset<TimePoint> read_start_times_;
   Semaphore read_slots_;
   Semaphore spill_slots_;
   Semaphore write_slots_;

@@ -11,8 +11,9 @@ Task<CachePassResult> DiskTier::verify_entries() {
     for (size_t index = 0, entry_count = segment->entries.size(); index < entry_count; ++index) {
       Entry& entry = segment->entries[index];
       if (!entry.is_linked) continue;
-      const Result<ChunkSlice> slice =
-          co_await start_read(entry, entry.extent.get_blocks(), ReadStage::kHashed).wait();
+      const Result<ChunkSlice> slice = co_await start_read(entry, entry.extent.get_blocks(),
+                                                           ReadStage::kHashed, loop_.get_time())
+                                           .wait();
       if (!entry.is_linked || segment->is_being_removed) continue;
       ++result.entry_count;
       result.byte_count += entry.extent.get_stored_size();

@@ -120,9 +120,11 @@ bool RecipeStore::has_source_blocks(const proto::ChunkReference& source, BlockRa
   return (make_block_mask(blocks) & ~disk_.get_block_mask(make_source_key(source))) == 0;
 }
 
-Task<std::optional<proto::CachedRecipe>> RecipeStore::read_recipe(Digest digest) {
+Task<std::optional<proto::CachedRecipe>> RecipeStore::read_recipe(Digest digest,
+                                                                  CacheReadDeadline deadline) {
   const EntryKey key = make_recipe_key(digest);
-  const std::optional<BlockRun> run = co_await disk_.read_run(key, {0, 1}, ReadStage::kHashed);
+  const std::optional<BlockRun> run =
+      co_await disk_.read_run(key, {0, 1}, ReadStage::kHashed, deadline);
   if (!run) co_return std::nullopt;
   proto::CachedRecipe record;
   if (!record.ParseFromArray(run->slice.data.data(), static_cast<int>(run->slice.data.size())) ||
@@ -146,7 +148,8 @@ Task<proto::ChunkRecipe> RecipeStore::flatten_recipe(const proto::ChunkRecipe* r
       continue;
     }
     const auto [entry, is_new] = source_recipes.try_emplace(copy.source_index());
-    if (is_new) entry->second = co_await read_recipe(make_source_key(source).digest);
+    if (is_new)
+      entry->second = co_await read_recipe(make_source_key(source).digest, {loop_.get_time()});
     if (entry->second) {
       append_recipe_range(entry->second->recipe(), copy.source_offset(), source_end, copy.offset(),
                           result, literals);
@@ -192,11 +195,12 @@ Task<bool> RecipeStore::write_chunk(ChunkSlice chunk, ChunkDerivation derivation
 }
 
 Task<> RecipeStore::read_source(const proto::ChunkReference* source, BlockRange blocks,
-                                ChunkSlice* output) {
+                                CacheReadDeadline deadline, ChunkSlice* output) {
   const EntryKey key = make_source_key(*source);
   std::vector<ChunkSlice> parts;
   while (blocks.begin < blocks.end) {
-    std::optional<BlockRun> run = co_await disk_.read_run(key, blocks, ReadStage::kChecksummed);
+    std::optional<BlockRun> run =
+        co_await disk_.read_run(key, blocks, ReadStage::kChecksummed, deadline);
     if (!run || run->slice.chunk_size != source->size()) co_return;
     disk_.record_hit(key, blocks.begin);
     blocks.begin = run->slice.blocks.end;
@@ -206,8 +210,9 @@ Task<> RecipeStore::read_source(const proto::ChunkReference* source, BlockRange 
 }
 
 Task<std::optional<ChunkSlice>> RecipeStore::read_blocks(Digest digest, BlockRange blocks,
-                                                         ReadStage stage) {
-  std::optional<proto::CachedRecipe> record = co_await read_recipe(digest);
+                                                         ReadStage stage,
+                                                         CacheReadDeadline deadline) {
+  std::optional<proto::CachedRecipe> record = co_await read_recipe(digest, deadline);
   if (!record || blocks.end > get_block_count(record->chunk_size())) co_return std::nullopt;
   const uint32_t offset = blocks.get_byte_offset();
   const uint32_t size = blocks.get_byte_count(record->chunk_size());
@@ -222,8 +227,8 @@ Task<std::optional<ChunkSlice>> RecipeStore::read_blocks(Digest digest, BlockRan
   std::vector<Task<>> reads;
   reads.reserve(source_blocks.size());
   for (size_t index = 0; index < source_blocks.size(); ++index) {
-    reads.push_back(
-        read_source(&part.sources(static_cast<int>(index)), source_blocks[index], &sources[index]));
+    reads.push_back(read_source(&part.sources(static_cast<int>(index)), source_blocks[index],
+                                deadline, &sources[index]));
   }
   co_await wait_for_all(loop_, std::move(reads));
   if (std::ranges::count(sources, 0U, &ChunkSlice::chunk_size) == 0) {
@@ -236,6 +241,8 @@ Task<std::optional<ChunkSlice>> RecipeStore::read_blocks(Digest digest, BlockRan
       disk_.record_hit(make_recipe_key(digest), /*block_index=*/0);
       co_return *std::move(slice);
     }
+  } else if (disk_.is_overdue(deadline)) {
+    co_return std::nullopt;
   }
   erase_chunk(digest);
   co_return std::nullopt;

@@ -20,17 +20,19 @@ class RecipeStore {
   // cancelled before the loop stops.
   Task<bool> write_chunk(ChunkSlice chunk, ChunkDerivation derivation);
   // Returns `blocks` with their plain bytes, which only ReadStage::kHashed verifies against
-  // `digest`. Drops a recipe that fails.
-  Task<std::optional<ChunkSlice>> read_blocks(Digest digest, BlockRange blocks, ReadStage stage);
+  // `digest`. Drops a recipe that fails before `deadline`.
+  Task<std::optional<ChunkSlice>> read_blocks(Digest digest, BlockRange blocks, ReadStage stage,
+                                              CacheReadDeadline deadline);
 
  private:
-  Task<std::optional<proto::CachedRecipe>> read_recipe(Digest digest);
+  Task<std::optional<proto::CachedRecipe>> read_recipe(Digest digest, CacheReadDeadline deadline);
   // Returns `recipe` without the copies from chunks whose blocks are not stored. The recipe of such
   // a chunk supplies them, or else they become literal.
   Task<proto::ChunkRecipe> flatten_recipe(const proto::ChunkRecipe* recipe);
   bool has_source_blocks(const proto::ChunkReference& source, BlockRange blocks) const;
   // Leaves `output` empty unless all of `blocks` are readable.
-  Task<> read_source(const proto::ChunkReference* source, BlockRange blocks, ChunkSlice* output);
+  Task<> read_source(const proto::ChunkReference* source, BlockRange blocks,
+                     CacheReadDeadline deadline, ChunkSlice* output);
 
   EventLoop& loop_;
   DiskTier& disk_;

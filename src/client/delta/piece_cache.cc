@@ -66,21 +66,24 @@ Task<std::optional<PieceMatch>> PieceCache::copy_pieces(std::vector<Piece> piece
                       [this](const proto::ChunkReference& source, BlockRange blocks) {
                         return cache_.contains_blocks(parse_digest(source.digest()).value(),
                                                       blocks);
-                      });
+                      },
+                      {loop_.get_time()});
 }
 
 Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> pieces, MatchMode mode,
-                                                         SourceFilter is_usable) {
+                                                         SourceFilter is_usable,
+                                                         CacheReadDeadline deadline) {
   if (pieces.empty()) co_return std::nullopt;
   if (!is_loaded_ && loop_.get_time() < load_deadline_) {
-    co_await index_loaded_.wait_for(load_deadline_ - loop_.get_time());
+    co_await index_loaded_.wait_for(std::min(load_deadline_, deadline.get_end_time()) -
+                                    loop_.get_time());
   }
   const std::vector<proto::PieceSource> sources = index_.find_sources(pieces);
   if (sources.empty()) co_return std::nullopt;
   PieceMatcher matcher(std::move(pieces), sources, mode, is_usable);
   std::vector<Task<>> reads;
   for (const PieceMatcher::SourceRead& read : matcher.list_source_reads()) {
-    reads.push_back(read_source(&matcher, read));
+    reads.push_back(read_source(&matcher, read, deadline));
   }
   co_await wait_for_all(loop_, std::move(reads));
   PieceMatch match = co_await run_offloaded(
@@ -90,11 +93,12 @@ Task<std::optional<PieceMatch>> PieceCache::match_pieces(std::vector<Piece> piec
   co_return match;
 }
 
-Task<> PieceCache::read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read) {
+Task<> PieceCache::read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read,
+                               CacheReadDeadline deadline) {
   const Digest digest = parse_digest(matcher->get_source(read.source_index).digest()).value();
   // The cache may have only some blocks, as after the reads of a mounted image.
   for (BlockRange blocks = read.blocks; blocks.begin < blocks.end;) {
-    const std::optional<ChunkSlice> slice = co_await cache_.peek_blocks(digest, blocks);
+    const std::optional<ChunkSlice> slice = co_await cache_.peek_blocks(digest, blocks, deadline);
     if (slice) matcher->add_source_blocks(read.source_index, *slice);
     blocks.begin = slice ? slice->blocks.end : blocks.begin + 1;
   }

@@ -34,14 +34,16 @@ class PieceCache {
   // Both find `pieces`, a result of parse_piece_list(), in the indexed chunks, and return nullopt
   // if they find too few. See MatchMode.
   Task<std::optional<PieceMatch>> copy_pieces(std::vector<Piece> pieces);
-  Task<std::optional<PieceMatch>> locate_pieces(std::vector<Piece> pieces, SourceFilter is_usable) {
-    return match_pieces(std::move(pieces), MatchMode::kLocate, std::move(is_usable));
+  Task<std::optional<PieceMatch>> locate_pieces(std::vector<Piece> pieces, SourceFilter is_usable,
+                                                CacheReadDeadline deadline) {
+    return match_pieces(std::move(pieces), MatchMode::kLocate, std::move(is_usable), deadline);
   }
 
  private:
   Task<std::optional<PieceMatch>> match_pieces(std::vector<Piece> pieces, MatchMode mode,
-                                               SourceFilter is_usable);
-  Task<> read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read);
+                                               SourceFilter is_usable, CacheReadDeadline deadline);
+  Task<> read_source(PieceMatcher* matcher, PieceMatcher::SourceRead read,
+                     CacheReadDeadline deadline);
   bool add_record(std::string_view record);
   Task<> load_index();
   Task<> run_log_writer();

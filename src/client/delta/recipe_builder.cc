@@ -23,7 +23,7 @@ proto::ChunkRecipe make_recipe(const PieceMatch& match) {
 
 Task<std::optional<proto::ChunkRecipe>> build_recipe(
     PieceCache* pieces, const ChunkSlice* chunk,
-    const std::vector<proto::ChunkId>* excluded_source_ids) {
+    const std::vector<proto::ChunkId>* excluded_source_ids, CacheReadDeadline deadline) {
   const auto is_stored = [&](const proto::ChunkReference& source, BlockRange) {
     return std::ranges::none_of(*excluded_source_ids, [&](const proto::ChunkId& id) {
       return id.sequence() == source.id().sequence() &&
@@ -31,7 +31,7 @@ Task<std::optional<proto::ChunkRecipe>> build_recipe(
     });
   };
   std::optional<PieceMatch> match = co_await pieces->locate_pieces(
-      parse_piece_list(chunk->piece_list, chunk->chunk_size), is_stored);
+      parse_piece_list(chunk->piece_list, chunk->chunk_size), is_stored, deadline);
   if (!match) co_return std::nullopt;
   co_return make_recipe(*match);
 }

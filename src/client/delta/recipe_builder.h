@@ -10,6 +10,6 @@ proto::ChunkRecipe make_recipe(const PieceMatch& match);
 // been collected, and its copies rest on piece hashes, so the data server may reject it.
 Task<std::optional<proto::ChunkRecipe>> build_recipe(
     PieceCache* pieces, const ChunkSlice* chunk,
-    const std::vector<proto::ChunkId>* excluded_source_ids);
+    const std::vector<proto::ChunkId>* excluded_source_ids, CacheReadDeadline deadline);
 
 }  // namespace capfs

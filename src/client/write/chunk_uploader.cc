@@ -12,6 +12,9 @@ constexpr uint64_t kMaxConcurrentUploads = 32;
 constexpr uint64_t kMinConcurrentUploads = 6;
 constexpr Duration kSlowUploadDuration = 500ms;
 constexpr int kMaxRecipeCount = 4;
+// For the cache reads of all recipes of one chunk.
+constexpr Duration kRecipeReadTimeout = 1s;
+constexpr Duration kSlowRestoreDuration = 100ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMaxNoSpaceRetryDelay = 1s;
 constexpr Duration kStallTimeout = 1s;
@@ -40,7 +43,8 @@ ChunkUploader::ChunkUploader(EventLoop& loop, ChunkIo& chunk_io, Cache& cache, P
       large_chunk_slots_(loop, kMaxConcurrentUploads),
       small_chunk_slots_(loop, kMaxConcurrentUploads),
       large_chunk_slot_count_(kMaxConcurrentUploads),
-      progress_(loop) {}
+      progress_(loop),
+      slow_restores_ended_(loop) {}
 
 void ChunkUploader::start_upload(Session& session, std::shared_ptr<DirtyChunk> chunk,
                                  uint64_t file_size) {
@@ -63,7 +67,7 @@ Task<bool> ChunkUploader::wait_for_progress() { return progress_.wait_for(kRetry
 bool ChunkUploader::is_stalled() const {
   if (isolation_start_time_ && loop_.get_time() - *isolation_start_time_ > kIsolationTimeout)
     return true;
-  return tasks_.get_task_count() > 0 && transfer_count_ == 0 &&
+  return tasks_.get_task_count() > 0 && transfer_count_ == 0 && restore_count_ == 0 &&
          loop_.get_time() - last_progress_time_ > kStallTimeout;
 }
 
@@ -169,7 +173,8 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
   if (!upload->is_needed()) co_return;
 
   if (chunk.spilled_chunk) {
-    Result<ChunkSlice> restored_slice = co_await chunk.spilled_chunk->read();
+    Result<ChunkSlice> restored_slice =
+        co_await restore_chunk(chunk.spilled_chunk.get(), &slots, &slot);
     if (!restored_slice) {
       spdlog::error("a spilled chunk of size={} is lost: {}", chunk.size,
                     restored_slice.error().format());
@@ -182,7 +187,15 @@ Task<> ChunkUploader::upload_chunk(const Upload* upload) {
     recipe = co_await transfer_recipe(upload, &slice);
   if (!chunk.reference) {
     slice = co_await compressor_.compress_chunk(std::move(slice));
-    co_await transfer_chunk(upload, slice);
+    if (!co_await transfer_chunk(upload, slice)) {
+      spdlog::error(
+          "an encoded chunk of size={} does not match its digest; sending it plain. Check this "
+          "machine's memory",
+          chunk.size);
+      slice.set_payload({.bytes = slice.data});
+      if (!co_await transfer_chunk(upload, slice))
+        spdlog::error("a chunk of size={} is lost: its bytes do not match its digest", chunk.size);
+    }
   }
   if (!chunk.reference) co_return;
   uploaded_byte_count_.Increment(slice.chunk_size);
@@ -210,6 +223,34 @@ Task<> ChunkUploader::spill_chunk(DirtyChunk* chunk, ChunkSlice* slice) {
   release_memory(*chunk);
 }
 
+Task<Result<ChunkSlice>> ChunkUploader::restore_chunk(SpilledChunk* chunk, Semaphore* slots,
+                                                      Semaphore::Permit* slot) {
+  // No further read starts meanwhile, which bounds the memory of restored chunks without a slot.
+  while (slow_restore_count_ > 0) {
+    slot->reset();
+    co_await slow_restores_ended_.wait();
+    *slot = co_await slots->acquire();
+  }
+  TaskScope timer;
+  timer.spawn(release_slot_after_delay(slot));
+  ++restore_count_;
+  Result<ChunkSlice> slice = co_await chunk->read();
+  --restore_count_;
+  last_progress_time_ = loop_.get_time();
+  timer.cancel_all();
+  if (!*slot) {
+    *slot = co_await slots->acquire();
+    if (--slow_restore_count_ == 0) slow_restores_ended_.notify_all();
+  }
+  co_return slice;
+}
+
+Task<> ChunkUploader::release_slot_after_delay(Semaphore::Permit* slot) {
+  co_await sleep_for(loop_, kSlowRestoreDuration);
+  ++slow_restore_count_;
+  slot->reset();
+}
+
 ChunkIo::ChunkIdAllocator ChunkUploader::Upload::make_id_allocator() const {
   return [this]() -> Result<proto::ChunkId> {
     if (!is_needed()) return make_error(ErrorCode::kSessionFenced, "the chunk is no longer needed");
@@ -230,10 +271,13 @@ void ChunkUploader::Upload::finish_write(const Result<proto::ChunkReference>& re
 Task<std::optional<proto::ChunkRecipe>> ChunkUploader::transfer_recipe(const Upload* upload,
                                                                        const ChunkSlice* slice) {
   std::vector<proto::ChunkId> missing_source_ids;
+  Duration read_timeout = kRecipeReadTimeout;
   for (int count = 0; count < kMaxRecipeCount; ++count) {
+    const CacheReadDeadline deadline{loop_.get_time(), read_timeout};
     std::optional<proto::ChunkRecipe> recipe =
-        co_await build_recipe(&pieces_, slice, &missing_source_ids);
+        co_await build_recipe(&pieces_, slice, &missing_source_ids, deadline);
     if (!recipe) break;
+    read_timeout = deadline.get_end_time() - loop_.get_time();
     recipe->set_compression(
         static_cast<proto::ChunkRecipe::Codec>(compressor_.select_compression(slice->chunk_size)));
     const size_t missing_count = missing_source_ids.size();
@@ -249,9 +293,10 @@ Task<std::optional<proto::ChunkRecipe>> ChunkUploader::transfer_recipe(const Upl
   co_return std::nullopt;
 }
 
-Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
+Task<bool> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
   ++transfer_count_;
   bool is_refused = false;
+  bool is_intact = true;
   Duration retry_delay = kRetryDelay;
   while (upload->is_needed()) {
     const TimePoint start_time = loop_.get_time();
@@ -264,6 +309,8 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
         adapt_concurrency(loop_.get_time() - start_time);
       break;
     }
+    is_intact = !has_error(reference, ErrorCode::kCorrupt);
+    if (!is_intact) break;
     if (has_error(reference, ErrorCode::kNoSpace) && !std::exchange(is_refused, true)) {
       ++refused_chunk_count_;
       progress_.notify_all();
@@ -282,6 +329,7 @@ Task<> ChunkUploader::transfer_chunk(const Upload* upload, ChunkSlice slice) {
   if (is_refused) --refused_chunk_count_;
   --transfer_count_;
   progress_.notify_all();
+  co_return is_intact;
 }
 
 }  // namespace capfs

@@ -25,7 +25,8 @@ class ChunkUploader {
 
   // True while the data servers refuse a chunk for lack of space.
   bool is_out_of_space() const { return refused_chunk_count_ > 0; }
-  // True if uploads wait for this machine or its network, and not for the data servers.
+  // True if uploads wait for this machine or its network, and not for the data servers or for
+  // the only copy of a chunk on the cache disk.
   bool is_stalled() const;
   // True if compaction fetches wait for this machine's network, and not for the data servers.
   bool is_fetch_stalled() const;
@@ -56,11 +57,17 @@ class ChunkUploader {
   Task<> upload_chunk(const Upload* upload);
   // Frees the memory of `chunk` and of its `slice` if the cache disk takes it.
   Task<> spill_chunk(DirtyChunk* chunk, ChunkSlice* slice);
+  // Reads a spilled chunk. Releases `*slot`, a permit of `slots`, while the disk is slow, and
+  // returns with one.
+  Task<Result<ChunkSlice>> restore_chunk(SpilledChunk* chunk, Semaphore* slots,
+                                         Semaphore::Permit* slot);
+  Task<> release_slot_after_delay(Semaphore::Permit* slot);
   // Sends a recipe if stored chunks have enough pieces of `slice`, and another one if some of those
   // chunks were collected. Returns the recipe that made the chunk durable.
   Task<std::optional<proto::ChunkRecipe>> transfer_recipe(const Upload* upload,
                                                           const ChunkSlice* slice);
-  Task<> transfer_chunk(const Upload* upload, ChunkSlice slice);
+  // Returns false if the payload of `slice` does not decode to the bytes of its digest.
+  Task<bool> transfer_chunk(const Upload* upload, ChunkSlice slice);
   void adapt_concurrency(Duration upload_duration);
   void release_memory(DirtyChunk& chunk);
 
@@ -77,8 +84,12 @@ class ChunkUploader {
   Semaphore small_chunk_slots_;
   uint64_t large_chunk_slot_count_;
   Condition progress_;
+  Condition slow_restores_ended_;
   uint64_t memory_bytes_ = 0;
   uint32_t transfer_count_ = 0;
+  uint32_t restore_count_ = 0;
+  // The reads of spilled chunks that have released their slot, and not yet acquired another one.
+  uint32_t slow_restore_count_ = 0;
   uint32_t refused_chunk_count_ = 0;
   TimePoint last_progress_time_;
   std::optional<TimePoint> isolation_start_time_;
