@@ -33,6 +33,7 @@ The writer cannot see its readers' links, so `--compression zstd` remains for a 
 The primary decoded and hashed each chunk: 1.2 CPU-s/GB with Zstandard. Now all members check the writer's CRC32C of the encoded bytes, as the others already did. So does a repair.
 The cost: a writer that damages bytes between hashing and encoding them is no longer refused. Its readers get `EIO`, never other bytes, because they check the digest.
 A writer that damages them before the hash was never detected.
+That lost synced data, so the primary decodes again: [KB690](bugs/kb690-encoding-fault-loses-synced-data.md) has the cost. The results below are without that check.
 
 ## Results
 

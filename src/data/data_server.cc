@@ -283,8 +283,8 @@ class DataServerImplementation final : public DataServer {
     }
     if (chunk) {
       CAPFS_CO_RETURN_IF_ERROR(check_caller_waits(sender));
-      CAPFS_CO_RETURN_IF_ERROR(co_await coordinator_.write_chunk(
-          key, *std::move(chunk), /*is_verified=*/request.has_recipe(), request.is_scattered()));
+      CAPFS_CO_RETURN_IF_ERROR(
+          co_await coordinator_.write_chunk(key, *std::move(chunk), request.is_scattered()));
     }
     describe_service(start_time, reply.body);
     co_return reply;

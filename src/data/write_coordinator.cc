@@ -231,7 +231,7 @@ WriteCoordinator::WriteCoordinator(ServerContext& context)
       degraded_write_count_(context.metrics.add_counter(
           "capfs_data_degraded_writes_total", "Chunks acknowledged while a member was down")) {}
 
-Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk, bool is_verified,
+Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk,
                                                  bool is_scattered) {
   if (context_.find_own_membership(key.copyset_id) == nullptr) {
     co_return make_error(ErrorCode::kStaleEpoch,
@@ -246,11 +246,13 @@ Task<Result<void>> WriteCoordinator::write_chunk(ChunkKey key, ChunkSlice chunk,
   CAPFS_CO_ASSIGN_OR_RETURN(
       proto::ReplicateChunkRequest request,
       co_await run_computation(&context_.loop, chunk.chunk_size,
-                               [key, chunk, is_verified]() -> Result<proto::ReplicateChunkRequest> {
-                                 auto checked_request = make_replicate_request(key, chunk);
-                                 if (!is_verified)
+                               [key, chunk]() -> Result<proto::ReplicateChunkRequest> {
+                                 // The other members check only the checksum, which cannot show a
+                                 // fault of the encoder.
+                                 if (chunk.payload_checksum)
                                    CAPFS_RETURN_IF_ERROR(verify_chunk_payload(chunk));
-                                 return checked_request;
+                                 CAPFS_RETURN_IF_ERROR(decode_chunk_slice(chunk));
+                                 return make_replicate_request(key, chunk);
                                }));
   request.set_is_scattered(is_scattered);
   Write write(*this, key, std::move(chunk), std::move(request));

@@ -16,10 +16,8 @@ class WriteCoordinator {
   // chunk. A member that goes down meanwhile costs only the wait for the next epoch. Fails with
   // kStaleEpoch if this server is not an active member, kBusy if a member stays unreachable,
   // kCorrupt, kNoSpace or kOverloaded. After a failure, the stored copies become garbage.
-  // `is_verified` means that the caller has computed the digest from the bytes. With
-  // `is_scattered`, a member gets the payload only if it lacks it.
-  Task<Result<void>> write_chunk(ChunkKey key, ChunkSlice chunk, bool is_verified,
-                                 bool is_scattered);
+  // With `is_scattered`, a member gets the payload only if it lacks it.
+  Task<Result<void>> write_chunk(ChunkKey key, ChunkSlice chunk, bool is_scattered);
 
  private:
   class Write;

@@ -97,15 +97,15 @@ TEST(ChunkIoTest, ServerRefusesAMalformedCompressedBlock) {
   }
 }
 
-TEST(ChunkIoTest, ServerDoesNotDecodeAPayloadThatMatchesItsChecksum) {
+TEST(ChunkIoTest, ServerRefusesAWrongEncodingThatMatchesItsChecksum) {
   DataCluster cluster;
   ChunkSlice chunk = make_encoded_chunk("t");
   chunk.encoded.bytes = generate_blocks("r", chunk.encoded.bytes.size());
   chunk.payload_checksum = compute_payload_checksum(chunk.encoded);
   proto::WriteChunkRequest request = make_write_request(chunk, 1);
   const Buffer payload = pack_slice(chunk, request);
-  ASSERT_OK(cluster.call_server<proto::WriteChunkResponse>(0, request, payload));
-  // The writer's fault is an error for the reader, and never other bytes.
+  EXPECT_ERROR(cluster.call_server<proto::WriteChunkResponse>(0, request, payload),
+               ErrorCode::kCorrupt);
   EXPECT_ERROR(cluster.read_chunk({request.chunk(), chunk.data}), ErrorCode::kNotFound);
 
   request.mutable_chunk()->mutable_id()->set_sequence(2);

@@ -195,7 +195,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   }
 
   std::optional<Target> select_target() override {
-    if (!recipe_result_) return std::nullopt;
+    if (!payload_result_) return std::nullopt;
     DataServerCaller& caller = get_context().caller;
     // An attempt that was lost keeps this write pending long after the refusals are out of date.
     if (get_context().loop.get_time() >= refusal_expiry_time_) {
@@ -248,7 +248,13 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
 
   void record_failure(const Attempt& attempt) override {
     if (recipe_ != nullptr && has_error(*attempt.result, ErrorCode::kNotFound)) {
-      recipe_result_ = tl::unexpected(attempt.result->error());
+      payload_result_ = tl::unexpected(attempt.result->error());
+      return;
+    }
+    // If the payload is intact here, the fault is the primary's.
+    if (recipe_ == nullptr && has_error(*attempt.result, ErrorCode::kCorrupt) &&
+        !(verify_chunk_payload(chunk_) && decode_chunk_slice(chunk_))) {
+      payload_result_ = tl::unexpected(attempt.result->error());
       return;
     }
     get_context().map_fetcher.request_refresh();
@@ -273,7 +279,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   }
 
   Result<void> check_final_error() const override {
-    CAPFS_RETURN_IF_ERROR(recipe_result_);
+    CAPFS_RETURN_IF_ERROR(payload_result_);
     if (full_copysets_.empty()) return {};
     const proto::ClusterMap& map = *get_context().caller.get_map();
     for (int copyset_id = 0; copyset_id < map.copysets_size(); ++copyset_id) {
@@ -289,7 +295,7 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   ChunkSlice chunk_;
   ChunkIo::ChunkIdAllocator allocate_id_;
   const proto::ChunkRecipe* recipe_;
-  Result<void> recipe_result_;
+  Result<void> payload_result_;
   std::vector<proto::ChunkId> missing_source_ids_;
   std::multiset<CopysetId> attempted_copysets_;
   std::set<CopysetId> full_copysets_;
