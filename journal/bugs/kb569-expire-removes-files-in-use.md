@@ -17,9 +17,10 @@ The same held for an open file between two reports of a minute, a killed client,
 
 Only the fix was run; the other results are estimates.
 
-**Cost.** A shard logs up to 20,000 uses per second instead of 2,560. `expire` waits up to a lease for a dead client, and costs each mount one report for every 1,024 files or 16 trees.
+**Cost.** A shard logs up to 20,000 uses per second instead of 2,560. `expire` waits up to a lease for a dead client, and costs each mount two reports for every 1,024 files or 32 trees.
 After an upgrade or a restore, `--unused-for D` removes nothing for `D`. A crash makes the client's cached files young.
 
-**Left.** A client that uses a file, drops it from its cache and is killed, all before its next report, loses that use. A file that is opened between its check and its removal is removed; the program can still read it.
+**Left.** A client that uses a file, drops it from its cache and is killed, all before its next report, loses that use. Keeping such files cached would let a backlog exhaust the pin limit, and fail opens; that was not built.
+A file that is opened between its check and its removal is restored from the trash; without that step, the test lost 16 of about 100. With `--no-trash` it is gone, although the program can still read it.
 
-**Tests.** `expire_removes_files_in_use.py` (both triggers, and it now also expects an unused file to go), `expire_counts_unreported_uses.py` (five cases), `FileUseTest` and `UseLossesTest`.
+**Tests.** `expire_removes_files_in_use.py` (both triggers, and it now also expects an unused file to go), `expire_counts_unreported_uses.py` (five cases), `expire_loses_concurrent_use.py`, `FileUseTest` and `UseLossesTest`.

@@ -45,10 +45,20 @@ class Expiry {
       return (options_.counts_reads() ? has_reported_uses(inode) : !S_ISDIR(inode.mode())) &&
              is_below_cutoff(entry);
     }
-    const proto::FileTime use_time = make_file_time(inode.use_time_ns());
     return own_change->second == get_change_time(inode) &&
-           (!options_.counts_reads() ||
-            ExpiryKey{use_time.seconds(), use_time.nanoseconds()} <= cutoff_);
+           !(options_.counts_reads() && has_recent_use(inode));
+  }
+
+  // Ignores the change time, which a removal sets.
+  bool has_recent_use(const proto::Attributes& inode) const {
+    const proto::FileTime use_time = make_file_time(inode.use_time_ns());
+    return std::pair(use_time.seconds(), use_time.nanoseconds()) >
+           std::pair(cutoff_.seconds, cutoff_.nanoseconds);
+  }
+
+  // The files that are in the trash and not yet reported, because a use may have preceded that.
+  std::vector<ScannedEntry> take_unconfirmed_files() {
+    return std::exchange(unconfirmed_files_, {});
   }
 
   // Moves `directory` to the trash, unless its own inode has changed since the scan.
@@ -63,17 +73,17 @@ class Expiry {
     return client_.remove(std::move(operation));
   }
 
-  // Reverts remove_tree(), and records a failure in the result.
-  Task<> restore_tree(std::string path, ScannedEntry directory) {
-    const Result<void> result = co_await restore_entry(std::move(directory));
+  // Restores the entry from the trash, and records a failure in the result.
+  Task<> revert_removal(std::string path, ScannedEntry entry) {
+    const Result<void> result = co_await restore_entry(std::move(entry));
     if (result) co_return;
     result_ = make_error(result.error().code,
                          "{} may have been used during its removal, and is in the trash: {}",
                          escape_bytes(path), result.error().message);
   }
 
-  // `usage` is that of the files below `path`.
-  void report_tree(const std::string& path, const Result<void>& removal, const Usage& usage) {
+  // `usage` is that of the files at or below `path`.
+  void report_outcome(const std::string& path, const Result<void>& removal, const Usage& usage) {
     if (!report_removal(path, removal)) return;
     expired_usage_.file_count += usage.file_count;
     expired_usage_.stored_bytes += usage.stored_bytes;
@@ -107,7 +117,8 @@ class Expiry {
                                 co_await client_.read_trash(removed.directory_id, after_name));
       for (const proto::DirectoryEntry& entry : page.entries) {
         after_name = entry.name();
-        if (entry.inode_id() != removed.attributes.inode_id()) continue;
+        if (entry.inode_id() != removed.attributes.inode_id() || !after_name.starts_with(prefix))
+          continue;
         proto::TrashOperation operation;
         operation.set_action(proto::TrashOperation::RESTORE);
         operation.set_parent_id(removed.directory_id);
@@ -194,6 +205,10 @@ class Expiry {
       *operation.mutable_unchanged_inode() = std::move(inode);
       removal = co_await remove_unless_written(std::move(operation));
     }
+    if (removal && options_.counts_reads() && !options_.is_dry_run && !options_.skips_trash) {
+      unconfirmed_files_.push_back(*entry);
+      co_return true;
+    }
     if (!report_removal(path, removal)) co_return false;
     expired_usage_.add_file(entry->attributes);
     co_return true;
@@ -218,6 +233,7 @@ class Expiry {
   Semaphore removal_slots_{loop_, kMaxConcurrentRemovalCount};
   // Of the expired inodes that still have links, after this command's last removal of one.
   std::map<InodeId, ChangeTime> own_change_times_;
+  std::vector<ScannedEntry> unconfirmed_files_;
   Usage expired_usage_;
   Result<void> result_;
 };
@@ -263,6 +279,7 @@ class ExpiryRunner {
       checks_.invalidate_uses();
       CAPFS_RETURN_IF_ERROR(checks_.update_uses(group));
       run_task_and_wait(loop_, expiry_.expire_entries(root_path, std::move(group)));
+      CAPFS_RETURN_IF_ERROR(confirm_file_removals(root_path));
     }
     return {};
   }
@@ -357,9 +374,31 @@ class ExpiryRunner {
     if (removal && !options_.is_dry_run) {
       removed_roots.push_back(root);
     } else {
-      expiry_.report_tree(get_path(root_path, root), removal, usage);
+      expiry_.report_outcome(get_path(root_path, root), removal, usage);
     }
     return {};
+  }
+
+  // Restores the removed files that were used between their check and their removal.
+  Result<void> confirm_file_removals(const std::string& root_path) {
+    const std::vector<ScannedEntry> files = expiry_.take_unconfirmed_files();
+    std::vector<ScannedEntry> current = files;
+    checks_.invalidate_uses();
+    Result<void> check = checks_.update_uses(current, /*includes_trashed=*/true);
+    std::set<InodeId> used_ids;
+    for (const ScannedEntry& entry : current) {
+      if (expiry_.has_recent_use(entry.attributes)) used_ids.insert(entry.attributes.inode_id());
+    }
+    for (const ScannedEntry& file : files) {
+      if (!check || used_ids.contains(file.attributes.inode_id())) {
+        run_task_and_wait(loop_, expiry_.revert_removal(get_path(root_path, file), file));
+        continue;
+      }
+      Usage usage;
+      usage.add_file(file.attributes);
+      expiry_.report_outcome(get_path(root_path, file), {}, usage);
+    }
+    return check;
   }
 
   // A scan is not atomic, and a removal checks only the root. So the tree is scanned again in the
@@ -368,10 +407,10 @@ class ExpiryRunner {
     Usage usage;
     const Result<void> check = check_tree(root_path, root, usage);
     if (check) {
-      expiry_.report_tree(get_path(root_path, root), {}, usage);
+      expiry_.report_outcome(get_path(root_path, root), {}, usage);
       return {};
     }
-    run_task_and_wait(loop_, expiry_.restore_tree(get_path(root_path, root), root));
+    run_task_and_wait(loop_, expiry_.revert_removal(get_path(root_path, root), root));
     return has_changed_since_scan(check) ? Result<void>() : check;
   }
 

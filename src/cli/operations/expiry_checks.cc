@@ -12,7 +12,7 @@ constexpr Duration kCommitTimeout = 15s;
 
 }  // namespace
 
-Result<void> ExpiryChecks::update_uses(std::vector<ScannedEntry>& entries) {
+Result<void> ExpiryChecks::update_uses(std::vector<ScannedEntry>& entries, bool includes_trashed) {
   if (!counts_reads_) return {};
   std::set<ShardId> shard_ids;
   for (const ScannedEntry& entry : entries) {
@@ -28,12 +28,14 @@ Result<void> ExpiryChecks::update_uses(std::vector<ScannedEntry>& entries) {
   CAPFS_RETURN_IF_ERROR(
       session_.run(session_.get_administrator().run_concurrently(std::move(collections))));
   collected_shard_ids_.merge(shard_ids);
-  return reread_entries(entries);
+  return reread_entries(entries, includes_trashed);
 }
 
-Result<void> ExpiryChecks::reread_entries(std::vector<ScannedEntry>& entries) {
+Result<void> ExpiryChecks::reread_entries(std::vector<ScannedEntry>& entries,
+                                          bool includes_trashed) {
   CAPFS_ASSIGN_OR_RETURN(
-      entries, session_.run(read_entry_inodes(&session_.get_administrator(), std::move(entries))));
+      entries, session_.run(read_entry_inodes(&session_.get_administrator(), std::move(entries),
+                                              includes_trashed)));
   return {};
 }
 

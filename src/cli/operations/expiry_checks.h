@@ -24,9 +24,9 @@ class ExpiryChecks {
   // Starts a new period. Each shard collects the uses at most once in a period.
   void invalidate_uses() { collected_shard_ids_.clear(); }
   // Makes `entries` cover every use before the current period. Those that are gone are erased.
-  Result<void> update_uses(std::vector<ScannedEntry>& entries);
+  Result<void> update_uses(std::vector<ScannedEntry>& entries, bool includes_trashed = false);
   // Reads the inodes of `entries` again. Those that are gone are erased.
-  Result<void> reread_entries(std::vector<ScannedEntry>& entries);
+  Result<void> reread_entries(std::vector<ScannedEntry>& entries, bool includes_trashed = false);
   // Makes the clients commit their changes to `entries`, and reads those again. Fails with kBusy if
   // a client does not commit.
   Result<void> commit_changes(std::vector<ScannedEntry>& entries);

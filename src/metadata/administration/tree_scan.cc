@@ -14,7 +14,8 @@ constexpr size_t kConcurrentPageCount = 16;
 }  // namespace
 
 Task<Result<std::vector<ScannedEntry>>> read_entry_inodes(Administrator* administrator,
-                                                          std::vector<ScannedEntry> entries) {
+                                                          std::vector<ScannedEntry> entries,
+                                                          bool includes_trashed) {
   std::map<ShardId, std::vector<proto::ReadInodesRequest>> requests;
   for (const ScannedEntry& entry : entries) {
     auto& pages = requests[get_shard_id(entry.attributes.inode_id())];
@@ -45,7 +46,8 @@ Task<Result<std::vector<ScannedEntry>>> read_entry_inodes(Administrator* adminis
   std::vector<ScannedEntry> current_entries;
   for (ScannedEntry& entry : entries) {
     const auto inode = inodes.find(entry.attributes.inode_id());
-    if (inode == inodes.end() || count_visible_links(inode->second.first) == 0) continue;
+    if (inode == inodes.end()) continue;
+    if (!includes_trashed && count_visible_links(inode->second.first) == 0) continue;
     std::tie(entry.attributes, entry.use_time_bound_ns) = inode->second;
     entry.has_writer = writable_ids.contains(inode->first);
     current_entries.push_back(std::move(entry));

@@ -19,9 +19,10 @@ struct ScannedEntry {
 };
 
 // Returns `entries` with the current state of the inodes that they name, without those that have no
-// visible link.
+// visible link, unless `includes_trashed`.
 Task<Result<std::vector<ScannedEntry>>> read_entry_inodes(Administrator* administrator,
-                                                          std::vector<ScannedEntry> entries);
+                                                          std::vector<ScannedEntry> entries,
+                                                          bool includes_trashed = false);
 
 // Lists the entries below a directory without a session, so that it takes no capability and delays
 // no client. It is not atomic: an entry that moves meanwhile may be missed or listed twice.
