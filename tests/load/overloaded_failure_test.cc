@@ -150,6 +150,29 @@ TEST(SlowHandshakeTest, RestartedServersEvictNoClientWhoseHandshakeTheyDefer) {
   EXPECT_EQ(cluster.sum_metadata_metric("capfs_shard_evictions_total"), 0);
 }
 
+TEST(SlowHandshakeTest, RevokeForAClientWhoseHandshakeIsDeferredDoesNotMakeItStuck) {
+  SimulatedFarm farm({.client_count = kClientCount}, make_cold_step(1, 10));
+  SimulatedCluster& cluster = farm.get_cluster();
+  ASSERT_OK(cluster.get_client(0).run(cluster.get_client(0).save_file("/file", "first")));
+  for (size_t index = 0; index < kClientCount; ++index) {
+    ASSERT_OK(cluster.get_client(index).run(cluster.get_client(index).read_file("/file")));
+  }
+  farm.set_server_costs({.handshake_time = 200ms});
+  for (size_t index = 0; index < 3; ++index) cluster.start_metadata_server(index);
+  // Some of these writers are among the first to connect.
+  std::vector<PendingTask<Result<void>>> writes;
+  for (size_t index = 0; index < kClientCount; index += 10) {
+    SimulatedClient& writer = cluster.get_client(index);
+    writes.push_back(writer.start(writer.save_file("/file", "second")));
+  }
+  cluster.get_world().advance_time(120s);
+  EXPECT_EQ(cluster.sum_metadata_metric("capfs_shard_evictions_total"), 0);
+  for (const auto& write : writes) {
+    ASSERT_TRUE(write.is_complete());
+    EXPECT_OK(write.get_result());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedFailoverTest, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedWriterTest, testing::Values(1, 2));
 

@@ -116,6 +116,8 @@ void LeaseTracker::postpone_disconnected_sessions(
     if (is_live(lease) && !is_connected(session_id) &&
         running_time_ - lease.renewal_time < kMaxDisconnectedLeaseCount * lease_duration_) {
       lease.min_end_time = std::max(lease.min_end_time, running_time_ + (lease_duration_ / 2));
+      lease.start = get_elapsed_time();
+      lease.progress_times.clear();
     }
   }
 }

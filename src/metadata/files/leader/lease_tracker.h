@@ -43,7 +43,8 @@ class LeaseTracker {
   void inherit_session(SessionId session_id, Duration min_age, Duration max_lease_duration);
   void remove_session(SessionId session_id) { leases_.erase(session_id); }
   // Call at each tick while the server delays handshakes. Lengthens the leases of the sessions
-  // without a connection, whose renewals may be waiting for one.
+  // without a connection, whose renewals may be waiting for one. They cannot have received an
+  // event either, so the time in which they must answer one starts again.
   void postpone_disconnected_sessions(const std::function<bool(SessionId)>& is_connected);
   // Another replica has received a renewal of the session. While such reports continue, the session
   // ends only if it blocks a request or `has_locks`: a lock also fails requests that do not wait.
@@ -89,7 +90,7 @@ class LeaseTracker {
 
  private:
   struct Lease {
-    Duration start{};
+    Duration start{};  // The progress time of an event that `progress_times` lacks.
     Duration expiry{};
     // Of the last renewal's receipt, by `running_time_`.
     Duration renewal_time{};
