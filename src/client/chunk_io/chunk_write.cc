@@ -152,9 +152,11 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
         }
       }
       cost.has_penalized_member |= is_penalized(member.server_index());
-      cost.skipped_member_count += static_cast<int>(
-          random_percentile < map.servers(member.server_index()).skipped_write_percent());
-      cost.write_count += get_context().replica_write_counts[member.server_index()];
+      const uint32_t skipped_percent = map.servers(member.server_index()).skipped_write_percent();
+      cost.skipped_member_count += static_cast<int>(random_percentile < skipped_percent);
+      // A server with a small share has few unfinished writes, which must not attract more.
+      cost.write_count += get_context().replica_write_counts[member.server_index()] * 100 /
+                          (100 - std::min(skipped_percent, 99U));
     }
     return cost;
   }
