@@ -46,8 +46,9 @@ Wrong guesses:
 Not built: heartbeats every 100 ms instead of any report, which would mark an idle server down after each pause of 250 ms; a budget of pings in each client, which would delay
 the failover of a single client with slow writes; a priority queue in the event loop, because no run marked a server down without it.
 
-On one machine that other builds saturated, `data_server_overload_does_not_end.py` with 0.5.0 had not finished after 80 s, and had marked servers down 98 times. With the fix it finished after 34 s,
-with none marked down and no election. 170 leases lapsed in that run, in which the clients lacked CPU time. The rates on an idle machine, and on separate ones, remain to be measured.
+On one machine that other builds saturated, `data_server_overload_does_not_end.py` with 0.5.0 had not finished after 80 s, and had marked servers down 98 times. With the fix it finished after 34 and 35 s,
+with none marked down and no election. But 170 and 1,428 leases lapsed, with the whole cluster on 10 shared cores. With `RATE=6000`, which still overloads the data servers, none lapsed,
+and more opens completed: 3,259 per second, against 1,933 and 1,245. So the load generators probably starved their own clients; that is not proven. The rates on an idle machine, and on separate ones, remain to be measured.
 
 ## Cost
 
