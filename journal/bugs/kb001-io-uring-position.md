@@ -26,3 +26,14 @@ Refusing every transfer at the position would be exact, but would refuse the exp
 **Fix in 0.5.0:** The mount tests the kernel on a private FUSE mount (`probe_ring_offsets`). Where the offset advances, nothing is checked, so Node.js with io_uring works (KB336; run once with libuv 1.46, which the tests do not require).
 Elsewhere [a tracepoint](../tracepoints.md) shows the offset -1 and each repetition; without it, all direct io_uring transfers are refused. The ring readers and the answers to `POLL` are deleted.
 A contended append at the offset -1 fails once with `EBUSY`, because nothing could correct its position (`contended_ring_append_leaves_wrong_position.py`). `MountTest.IoUringAtTheCurrentPositionIsExactOrHasNoEffect` replaces the two tests that required a refusal.
+
+**Failed attempt for hidden callers without tracepoints.** A prototype counted each `POLL` for exactly `POLLIN` or `POLLOUT`, and refused one later transfer of that descriptor for each.
+It refused a simple write at the offset -1, but also the plain `write` that followed, and missed a descriptor with `O_NONBLOCK`. With a second thread on the descriptor, it admitted 5 of 10 ring writes, and refused 1,216 of 2,000 `pwrite` calls.
+A hidden caller's request has no thread ID, so nothing matches a `POLL` with its transfer, and io_uring polls again for each repetition. It was not kept.
+
+| Other option | Result |
+|---|---|
+| Refuse the mount | It already needs `--allow-stale-end-of-file`, unless a security module hides single callers |
+| Refuse a hidden caller's transfer at a repeated offset | Not built: it would fail each program that rewrites a header with `pwrite` |
+
+`hidden_ring_transfer_is_not_refused.py` is the expected failure. The development machine's kernel advances the position, so the script checks the refusal, and not the loss.

@@ -37,3 +37,19 @@ A revoke waits up to 100 ms for the pins, and records the loss before it release
 - The transfer's bytes are lost, with `EIO`. `scattered_mapping_exceeds_budget.py` expects them to be saved.
 - After a transfer that outlasts a revoke, other mounts read the old bytes until the loss is recorded. The revoke cannot wait for the pin without a limit, because a transfer that is still pinning further pages waits for the revoke. Marking the pages at the timeout would damage the source of an `O_DIRECT` write, whose pins look the same.
 - From the code: a read from capfs counts as lost if its pages are removed and its caller is killed before it sends its request.
+
+## The old bytes after a slow transfer
+
+**Narrowed.** The revoke's limit of 0.1 s is needed only by a transfer that is still pinning pages, and that one has a page READ that waits for the revoke. Without such a READ, the revoke now waits up to 10 s
+for the pins of its file, and counts as progressing. The limit remains because a pin can be permanent, or its device can depend on the revoke.
+
+**Failed first version.** The revoke waited, and the other mount still read old bytes in 3 of 3 rounds. During the wait, the idle check had released the file's mapped ranges, so the loss marked nothing. It now keeps them.
+
+**Cost.** Another mount's access waits for an `O_DIRECT` transfer to or from the mapping, for up to 10 s instead of 0.1 s.
+
+**Test.** `slow_device_read_leaves_old_bytes.py`, with a transfer of 3 s: old bytes in 3 of 3 rounds with 0.5.0, and `EIO` now.
+
+| Option for the remainder | Result |
+|---|---|
+| Keep the pinned range pending in the shard, so that reads wait | Not built. It needs a new state in the log, and a permanent pin would block the readers for good |
+| Without tracepoints, fail the page reads of files with an `O_RDWR` descriptor | Not built. SQLite's WAL mode and linkers would get `SIGBUS` in each container. The zeros without tracepoints therefore had no new attempt |

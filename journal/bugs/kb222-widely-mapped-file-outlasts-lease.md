@@ -25,3 +25,21 @@ far exceed the cached pages, as for a writable file above the page budget. A CPU
 
 **Test.** `widely_mapped_file_outlasts_lease.py`, also with `CASE=outage`: each failed in one run before the fix and passed in one after it. `partitioned_widely_mapped_file_serves_old_bytes.py` passed in both.
 They keep their mark as races, because they depend on the machine's speed. `SplitOffsetsTest` checks the parts.
+
+## The `SIGBUS` during an outage
+
+**Cause.** The watchdog took each invalidation that lasted 20 ms for a blocked one, and failed all page READs of the mount. So a slow invalidation of one file killed the jobs of any other, although the daemon was running.
+
+**Fix.** The daemon's invalidation skips the READs that wait for a lease. While it runs, the daemon publishes the time every 10 ms, unless a page WRITE or a truncation is pending, or a reply with pages is unsent.
+The watchdog still invalidates at the deadline, but receives requests only once that time is a twentieth of the lease old.
+
+| Option | Result |
+|---|---|
+| The watchdog forwards the page READs, as for a restart | Rejected from the code. A READ that is resent twice keeps its `unique`, so the daemon could get a copy after it has answered another. An invalidation would skip that copy's pages as empty |
+| The daemon postpones the deadline | Rejected: the watchdog's threads have the higher priority, and would start later |
+
+**Cost.** If the daemon stalls during its invalidation, the watchdog spools dirty pages up to a twentieth of the lease later. Its calls can wait at the pages of a READ until the outage ends, with a thread for each.
+
+**Still open.** A fault can give `SIGBUS` if the daemon stalls for that long, or a write-back waits, as for unreachable data servers. The old bytes of a paused or cut-off daemon are unchanged.
+
+**Test.** `slow_invalidation_fails_page_fault.py`, with both variants, gives `SIGBUS` with 0.5.0. Its first version passed, because its job used the large file itself, whose pages stay cached while the kernel unmaps them.

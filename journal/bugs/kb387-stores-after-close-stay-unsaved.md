@@ -1,4 +1,4 @@
-# KB387: stores to a mapping after `close` are unsaved after `syncfs` (open)
+# KB387: stores to a mapping after `close` are unsaved after `syncfs` (partly fixed)
 
 **Found by** an independent test of the fix of KB13, run by a model.
 
@@ -8,10 +8,20 @@
 
 **Option.** A commit at `RELEASE` only narrows the window, because `munmap` does not wait for that request. Not built. The changelog had claimed that only open files stay unsaved, and was corrected.
 
-**Test.** `close_saves_files_without_syncfs.py`, an expected failure. It passes with `VARIANT="close append exit killed mapping"`.
-
-**Second option, from reading the code; not built.** `munmap` writes the dirty pages back, so the daemon could answer a page `WRITE` only after its commit. That is not exact either:
+**Fix.** `munmap` writes the dirty pages back, so on such a mount the daemon answers a page `WRITE` only after its commit. That is not exact:
 
 - A page under write-back blocks its invalidation. In an outage, or on full data servers, the commit would hold the pages beyond the lease, and readers would load old bytes.
-  So the reply must be sent early in just the cases in which the commit is late.
+  So the reply is sent early once the file is being invalidated, or the commit has failed. `munmap` cannot report either.
 - Before Linux 6.16 the kernel writes back a copy of the page, and `munmap` does not wait for the reply. Those are most of the kernels without `FUSE_SYNCFS`.
+
+**Rejected.** Failing page reads after the last `FLUSH` would give `SIGBUS` to each program that maps a file and closes it. A tracepoint on `syncfs` can only observe, and most such mounts cannot load one.
+
+**Cost.** Only on these mounts, a store to a page under write-back waits for the commit. While the data servers are unreachable, so does `munmap`, even of a killed job. Seconds from `mmap` to the end of `close`, in two alternating runs of two rounds, at a load average near 140:
+
+| Stores | 0.5.0 | Now |
+|---|---|---|
+| 256 MiB in order | 1.75, 1.65, 1.36, 1.42 | 1.81, 1.74, 1.81, 1.95 |
+| Every second page of 32 MiB | 0.46, 0.67, 0.53, 0.39 | 0.56, 0.54, 0.61, 0.87 |
+| One page | 0.009, 0.013, 0.010, 0.011 | 0.010, 0.009, 0.009, 0.017 |
+
+**Tests.** `close_saves_files_without_syncfs.py` fails with 0.5.0, and passes now. `outage_leaves_unmapped_stores_unsaved.py` shows the remainder, as an expected failure.

@@ -20,6 +20,13 @@ constexpr uint64_t kMinSplitNodeBytes = 16 * kMiB;
 constexpr Duration kUnpinTimeout = 100ms;
 constexpr Duration kBlockingTruncationTimeout = 250ms;
 constexpr Duration kBlockingTruncationPollInterval = 2ms;
+constexpr Duration kProgressReportInterval = 10ms;
+
+// An invalidation skips the deferred READs, so only these requests can block it.
+bool has_blocking_request(const NodePointer& node) {
+  return node->running_write_back_count > 0 ||
+         (node->interrupt_truncation != nullptr && node->is_writable());
+}
 
 }  // namespace
 
@@ -75,11 +82,10 @@ Task<> CacheInvalidator::invalidate_inode(InodeId inode_id, CapabilityBits lost_
   follower_->observe_name_loss(inode_id);
 }
 
-// An invalidation skips the deferred READs, so only these requests can block it.
 bool CacheInvalidator::is_waiting_for_application(InodeId inode_id) const {
   return std::ranges::any_of(nodes_.get_inode_nodes(inode_id), [](const NodePointer& node) {
-    return node->pages.invalidation && node->running_write_back_count == 0 &&
-           (node->interrupt_truncation == nullptr || !node->is_writable());
+    return node->pages.unpinning_wait_count > 0 ||
+           (node->pages.invalidation && !has_blocking_request(node));
   });
 }
 
@@ -120,6 +126,7 @@ Task<> CacheInvalidator::invalidate_shard(ShardId shard_id) {
   for (const NodePointer& node : nodes) {
     if (node->is_writable() && node->has_pages()) timers.spawn(fail_blocking_truncations(node));
   }
+  timers.spawn(report_progress(shard_id, nodes));
   co_await revoke_nodes(nodes, kAllBits);
   if (watchdog_.get_deadline(shard_id) == deadline) {
     watchdog_.set_deadline(shard_id, TimePoint::max());
@@ -191,6 +198,16 @@ Task<> CacheInvalidator::revoke_nodes(std::vector<NodePointer> nodes, Capability
     }
   }
   if (!tasks.empty()) co_await wait_for_all(loop_, std::move(tasks));
+}
+
+// Only the watchdog can cancel a reply that a stalled thread has not sent.
+Task<> CacheInvalidator::report_progress(ShardId shard_id, std::vector<NodePointer> nodes) {
+  std::erase_if(nodes, [](const NodePointer& node) { return !node->has_pages(); });
+  while (true) {
+    if (page_reply_token_.use_count() == 1 && std::ranges::none_of(nodes, has_blocking_request))
+      watchdog_.set_progress_time(shard_id, loop_.get_time());
+    co_await sleep_for(loop_, kProgressReportInterval);
+  }
 }
 
 // Without a lease, the truncation waits for the invalidation, that for the dirty pages, and those

@@ -55,6 +55,8 @@ class CacheInvalidator final : public KernelCache {
   // Call it before anything that could read, change or commit the older bytes, or drop the intent
   // of a mapping. Each invalidation ends with it.
   void replay_spooled_pages();
+  // Keep the result until the reply to a page READ is sent.
+  std::shared_ptr<void> get_page_reply_token() const { return page_reply_token_; }
   // See PageSpool::ignore_request().
   void ignore_spooled_request(uint64_t request_number) {
     watchdog_.get_spool().ignore_request(request_number);
@@ -65,6 +67,7 @@ class CacheInvalidator final : public KernelCache {
   bool replay_pages(const SpooledPages& pages);
   void invalidate_cached_attributes(Node& node);
   Task<> revoke_nodes(std::vector<NodePointer> nodes, CapabilityBits lost_bits);
+  Task<> report_progress(ShardId shard_id, std::vector<NodePointer> nodes);
   Task<> fail_blocking_truncations(NodePointer node);
 
   EventLoop& loop_;
@@ -77,6 +80,7 @@ class CacheInvalidator final : public KernelCache {
   DirectoryFollower* follower_ = nullptr;
   Client* client_ = nullptr;
   PinnedPageMonitor* pinned_pages_ = nullptr;
+  const std::shared_ptr<void> page_reply_token_ = std::make_shared<bool>();
   PageCache pages_;
   SizeSynchronizer sizes_;
 };

@@ -13,6 +13,9 @@ constexpr Duration kUnpinPollInterval = 2ms;
 constexpr Duration kDetachDelay = 2s;
 // The block layer completes an asynchronous read before a worker marks its pages dirty.
 constexpr Duration kSyncUnpinTimeout = 1s;
+// A pin can be permanent, or belong to a transfer whose device waits for the revoke.
+constexpr Duration kTransferTimeout = 10s;
+constexpr Duration kTransferPollInterval = 20ms;
 
 }  // namespace
 
@@ -90,9 +93,29 @@ Task<> PinnedPageMonitor::wait_for_unpinning(Duration timeout) {
   collect_losses();
 }
 
+// A transfer that is still pinning pages has a READ that waits for the revoke.
+Task<> PinnedPageMonitor::wait_for_transfers(std::vector<NodePointer> nodes) {
+  const auto can_unpin = [&](const NodePointer& node) {
+    return node->pages.deferred_reads.empty() && tracer_->has_removed_pages() &&
+           tracer_->has_removed_pages(node->id);
+  };
+  const TimePoint deadline = loop_.get_time() + kTransferTimeout;
+  while (std::ranges::any_of(nodes, can_unpin) && loop_.get_time() < deadline) {
+    co_await sleep_for(loop_, kTransferPollInterval);
+    collect_losses();
+  }
+  collect_losses();
+}
+
 Task<> PinnedPageMonitor::finish_revoke(InodeId inode_id, Duration timeout) {
   if (!is_tracked(inode_id)) co_return;
+  const std::vector<NodePointer> nodes = nodes_.get_inode_nodes(inode_id);
+  for (const NodePointer& node : nodes) ++node->pages.unpinning_wait_count;
+  const absl::Cleanup cleanup = [&] {
+    for (const NodePointer& node : nodes) --node->pages.unpinning_wait_count;
+  };
   co_await wait_for_unpinning(timeout);
+  co_await wait_for_transfers(nodes);
   // mark_blocks_as_lost() would wait for this revoke. The blocks are normally still mapped ranges.
   if (!list_damaged_nodes(inode_id).empty()) client_.record_lost_pages(inode_id);
 }

@@ -28,8 +28,9 @@ class PinnedPageMonitor {
   Task<Result<void>> track_node(NodePointer node);
 
   // Call when a revoke has removed the pages of the inode, before the capability is released. Waits
-  // up to `timeout` for their pins. A later loss needs the capability again, so until that is
-  // recorded, other clients read the old bytes.
+  // for their pins: up to `timeout` if the file has a waiting page READ, and otherwise for seconds.
+  // A later loss needs the capability again, so until that is recorded, other clients read the old
+  // bytes.
   Task<> finish_revoke(InodeId inode_id, Duration timeout);
   // Call before a sync of the inode, or of all files. Records the loss of each returned transfer.
   Task<Result<void>> prepare_sync(std::optional<InodeId> inode_id);
@@ -52,6 +53,7 @@ class PinnedPageMonitor {
   std::vector<TrackedNode> list_damaged_nodes(std::optional<InodeId> inode_id) const;
   void collect_losses(bool includes_pinned_pages = false);
   Task<> wait_for_unpinning(Duration timeout);
+  Task<> wait_for_transfers(std::vector<NodePointer> nodes);
   Task<Result<void>> record_losses(std::optional<InodeId> inode_id);
   Task<Result<void>> mark_blocks_as_lost(NodePointer node, std::set<uint64_t> block_indexes);
   Task<> poll_while_tracking();

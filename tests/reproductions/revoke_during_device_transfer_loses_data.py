@@ -8,16 +8,10 @@ import mmap
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from harness import Cluster, Result, describe_content, get_outcome, require_condition, run_command, run_reproduction, wait_until
-from support_blocked_read import FILE_SIZE, write_uncacheable_file
+from support_blocked_read import FILE_SIZE, has_blocked_device_transfer, write_uncacheable_file
 from support_processes import is_stopped
-
-
-def has_blocked_transfer() -> bool:
-    stacks = (get_outcome(path.read_text) for path in Path("/proc/self/task").glob("*/stack"))
-    return any("blkdev_direct_IO" in stack and "fault" not in stack for stack in stacks)
 
 
 def transfer_during_revoke(cluster: Cluster, call, is_local: bool = False) -> tuple[str | None, str]:
@@ -40,7 +34,7 @@ def transfer_during_revoke(cluster: Cluster, call, is_local: bool = False) -> tu
         try:
             require_condition(wait_until(lambda: is_stopped(cluster.get_process_id("client-1"))), "the daemon still runs")
             transfer = executor.submit(call, descriptor, [mapping], 0)
-            require_condition(wait_until(has_blocked_transfer), "the transfer has not started")
+            require_condition(wait_until(has_blocked_device_transfer), "the transfer has not started")
             if is_local:
                 mmap.mmap(output, mmap.PAGESIZE).close()
             else:

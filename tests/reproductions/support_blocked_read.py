@@ -58,3 +58,8 @@ def read_during_invalidation(cluster: Cluster, output_name: str, paused_names: l
     wrong_count = sum(content[offset:offset + PAGE_SIZE] != expected_content[offset:offset + PAGE_SIZE]
                       for offset in range(0, FILE_SIZE, PAGE_SIZE))
     return f"{wrong_count} wrong pages" if wrong_count else "intact"
+
+
+def has_blocked_device_transfer() -> bool:
+    stacks = (get_outcome(path.read_text) for path in Path("/proc/self/task").glob("*/stack"))
+    return any("blkdev_direct_IO" in stack and "fault" not in stack for stack in stacks)

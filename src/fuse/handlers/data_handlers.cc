@@ -44,13 +44,15 @@ Task<Semaphore::Permit> lock_access(EventLoop* loop, NodePointer node, bool is_e
   co_return co_await node->access_lock->acquire(is_exclusive ? kAccessLockCapacity : 1);
 }
 
-void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts) const {
+void DataHandlers::reply_data(Request& request, std::vector<Buffer> parts,
+                              std::shared_ptr<void> token) const {
   size_t size = 0;
   for (const Buffer& part : parts) size += part.size();
-  context_.connection.run_reply(size,
-                                [request = std::move(request), parts = std::move(parts)]() mutable {
-                                  send_data(request, parts);
-                                });
+  context_.connection.run_reply(size, [request = std::move(request), parts = std::move(parts),
+                                       token = std::move(token)]() mutable {
+    send_data(request, parts);
+    token.reset();
+  });
 }
 
 HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRequest read,
@@ -170,7 +172,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
     // The allocated blocks include the pages of writable mappings.
     if (read.needs_exclusive_access) context_.invalidator.invalidate_attributes(node->inode_id);
     if (read.needs_exclusive_access) mapped_buffers_.track_node(node->id);
-    reply_data(*request, std::move(result.parts));
+    reply_data(*request, std::move(result.parts), context_.invalidator.get_page_reply_token());
   }
   co_return {};
 }
@@ -303,9 +305,15 @@ HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteR
     context_.invalidator.ignore_spooled_request(get_request_number(header));
     return true;
   };
+  const FileHandle handle = write.handle;
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
   context_.recorder.record_write(node->inode_id);
   context_.invalidator.invalidate_attributes(node->inode_id);
+  // Neither FLUSH nor SYNCFS follows a store after close(), but munmap() waits for this reply.
+  if (!context_.connection.get_mount().has_syncfs()) {
+    co_await context_.mappings.commit_write_back(node, handle);
+    context_.recorder.update_file(node->inode_id);
+  }
   request->reply(fuse_reply_write, size);
   co_return {};
 }

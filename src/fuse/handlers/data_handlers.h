@@ -47,7 +47,9 @@ class DataHandlers {
   // See SystemNodeKernel::schedule_position_update().
   Task<bool> schedule_position_update(NodePointer node, FileHandle handle, uint32_t thread_id,
                                       bool needs_suspension, int descriptor);
-  void reply_data(Request& request, std::vector<Buffer> parts) const;
+  // Keeps `token` until the reply is sent.
+  void reply_data(Request& request, std::vector<Buffer> parts,
+                  std::shared_ptr<void> token = nullptr) const;
 
   const MountContext context_;
   ImageGuard& images_;

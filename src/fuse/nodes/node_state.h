@@ -67,6 +67,7 @@ struct PageState {
   std::map<uint64_t, DeferredRead> deferred_reads;  // By the request's `unique`.
   std::shared_ptr<PageInvalidation> invalidation;
   uint32_t running_removal_count = 0;  // See PageCache::remove_page().
+  uint32_t unpinning_wait_count = 0;   // Of PinnedPageMonitor::finish_revoke().
 
   // Maintained by the MappingTracker.
   bool may_have_stores = false;

@@ -70,6 +70,17 @@ bool PinTracer::is_in_use() const { return load_word(get_state().is_in_use) != 0
 
 bool PinTracer::has_removed_pages() const { return load_word(get_state().removed_page_count) != 0; }
 
+bool PinTracer::has_removed_pages(uint64_t node_id) const {
+  const int table = object_->find_map("removed_pages");
+  uint64_t key = 0;
+  for (int status = bpf_map_get_next_key(table, nullptr, &key); status == 0;
+       status = bpf_map_get_next_key(table, &key, &key)) {
+    RemovedPage page{};
+    if (bpf_map_lookup_elem(table, &key, &page) == 0 && page.node_id == node_id) return true;
+  }
+  return false;
+}
+
 PinTracer::Losses PinTracer::take_losses(bool includes_pinned_pages) {
   const char* program_name = includes_pinned_pages ? "check_all_pages" : "check_unpinned_pages";
   Losses losses{.has_overflow = has_removed_pages() && !object_->run_program(program_name)};

@@ -37,6 +37,8 @@ class PinTracer {
   bool is_in_use() const;
   // True while a removed page can still be written, or has not been checked.
   bool has_removed_pages() const;
+  // The same for one node. It takes two system calls for each removed page of another node.
+  bool has_removed_pages(uint64_t node_id) const;
   // Returns the blocks that have been lost since the last call. Without `includes_pinned_pages`, it
   // omits the pages that still have a pin.
   Losses take_losses(bool includes_pinned_pages);

@@ -109,6 +109,10 @@ void Watchdog::set_deadline(ShardId shard_id, TimePoint deadline) {
 
 TimePoint Watchdog::get_deadline(ShardId shard_id) const { return state_->deadlines.at(shard_id); }
 
+void Watchdog::set_progress_time(ShardId shard_id, TimePoint time) {
+  state_->progress_times.at(shard_id) = time;
+}
+
 std::optional<Watchdog::Slot> Watchdog::add_node(NodeId node_id, bool is_sealed) {
   if (free_slots_.empty()) {
     if (state_->used_slot_count == state_->node_ids.size()) return std::nullopt;

@@ -59,6 +59,8 @@ class Watchdog final : public NodeWatcher {
   // TimePoint::max() means that the kernel caches nothing of the shard.
   void set_deadline(ShardId shard_id, TimePoint deadline);
   TimePoint get_deadline(ShardId shard_id) const;
+  // See WatchdogState::progress_times.
+  void set_progress_time(ShardId shard_id, TimePoint time);
 
   std::optional<Slot> add_node(NodeId node_id, bool is_sealed) override;
   void update_node(Slot slot, NodeId node_id, bool is_sealed) override;

@@ -272,6 +272,19 @@ class WatchdogProcess {
         });
   }
 
+  // True while the daemon's own invalidation needs no help, for each shard whose deadline has
+  // expired. It skips the page READs that wait for a lease, whose failure would cause SIGBUS.
+  bool is_daemon_invalidating() const {
+    const TimePoint now = read_boot_time();
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      if (resources_.state->deadlines[index].load() <= now &&
+          resources_.state->progress_times[index].load() + get_allocation_timeout() <= now) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   bool take_expired_deadlines() {
     const TimePoint now = read_boot_time();
     bool has_expired = false;
@@ -337,7 +350,7 @@ class WatchdogProcess {
       if (is_dead && resources_.restart->may_have_successor()) return;
       if (!is_dead && !has_expired_deadline()) break;
       if (take_expired_deadlines()) start_invalidation();
-      if (is_dead || read_boot_time() >= blocked_time) {
+      if (is_dead || (read_boot_time() >= blocked_time && !is_daemon_invalidating())) {
         receive_request();
       } else {
         std::this_thread::sleep_for(1ms);

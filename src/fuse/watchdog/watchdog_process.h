@@ -55,6 +55,8 @@ struct WatchdogState {
   std::atomic<uint64_t> max_resent_number;
   // On CLOCK_BOOTTIME, by shard.
   std::array<std::atomic<TimePoint>, size_t{1} << (64 - kInodeSequenceBits)> deadlines;
+  // By shard: when the daemon was last invalidating it, without a request that could block that.
+  decltype(deadlines) progress_times;
   std::atomic<uint32_t> used_slot_count;
   // Added to the ID of a node whose pages and size can never be old. No ID has this bit.
   static constexpr NodeId kSealedNodeFlag = NodeId{1} << 63;
