@@ -50,6 +50,8 @@ On one machine that other builds saturated, `data_server_overload_does_not_end.p
 with none marked down and no election. But 170 and 1,428 leases lapsed, with the whole cluster on 10 shared cores. With `RATE=6000`, which still overloads the data servers, none lapsed,
 and more opens completed: 3,259 per second, against 1,933 and 1,245. So the load generators probably starved their own clients; that is not proven. The rates on an idle machine, and on separate ones, remain to be measured.
 
+Alternating with 0.5.0 on that machine, the median handoff of 100 MB took 203, 168 and 168 ms, against 201, 176 and 158. After a data server was stopped, the median `fsync` took 625 and 612 ms, against 603 and 592.
+
 ## Cost
 
 - With 48 or more clients, a silence of most data servers at once is marked after 10 s instead of 2 s. A refused connection still counts at once.
@@ -61,9 +63,10 @@ and more opens completed: 3,259 per second, against 1,933 and 1,245. So the load
 
 `DataOverloadTest.*`, `AbandonedReadTest.*` and `data_server_overload_does_not_end.py`. The mutations are listed in [Testing](../../docs/testing.md#safeguards).
 
-Three tests depended on the random numbers of their seed, which any change of the messages shifts:
+Four tests depended on the random numbers of their seed, which any change of the messages shifts:
 
 - `PlacementTest.WritesFollowFreeSpace` failed for 10 of 16 other seeds before this change. Concurrent writes preferred the small server, because it had the fewest unfinished writes.
   That count is now weighted by the server's share, and the test is unchanged.
 - `PlacementTest.FullServerThatIsAloneInItsDomainRefusesNoWrite` now writes until the server is full, because a heartbeat may divert the last chunks.
 - `HealingTest.CopyOnAPreviousDiskDoesNotCountForAWrite` now waits for its precondition, because the first attempt may go to an unreachable server.
+- `FileUseTest` now repeats a collection that a transfer of the leadership has interrupted.

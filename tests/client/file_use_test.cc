@@ -40,7 +40,14 @@ class FileUseTest : public AccessFixture {
                      {.role = Role::kAdministrator, .name = "expire"});
     proto::CollectUsesRequest collection;
     for (bool is_complete = false; !is_complete;) {
-      const auto reply = caller.call_shard<proto::CollectUsesResponse>(2, collection).value();
+      auto result = caller.call_shard<proto::CollectUsesResponse>(2, collection);
+      // Like `capfs expire`, because the leadership may move to the preferred server meanwhile.
+      if (has_error(result, ErrorCode::kNotLeader)) {
+        get_world().advance_time(100ms);
+        result = caller.call_shard<proto::CollectUsesResponse>(2, collection);
+      }
+      EXPECT_OK(result);
+      const auto& reply = result.value();
       collection.set_round(reply.body.round());
       is_complete = reply.body.is_complete();
     }
