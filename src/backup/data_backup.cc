@@ -85,6 +85,7 @@ class BackupAttempt {
         co_await export_namespace(&administrator_, backup_id_, /*holds_chunks=*/true,
                                   std::bind_front(&BackupAttempt::add_page, this)));
     manifest_.set_root_incarnation(manifest_.source().map().incarnation());
+    manifest_.set_metadata_restore_time_ns(manifest_.source().map().restore().time_ns());
     manifest_.mutable_source()->clear_map();
     for (auto& [shard_id, writer] : writers_) {
       CAPFS_CO_RETURN_IF_ERROR(co_await writer.finish_pages(&manifest_));

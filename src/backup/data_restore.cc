@@ -155,6 +155,7 @@ class StagedRestore {
     if (marker) {
       CAPFS_CO_ASSIGN_OR_RETURN(const bool is_whole, co_await compare_earlier_result());
       if (!is_whole) {
+        CAPFS_CO_RETURN_IF_ERROR(co_await check_destination());
         CAPFS_CO_RETURN_IF_ERROR(co_await remove_entry(&client_, completion));
         marker.reset();
       }

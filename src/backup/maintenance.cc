@@ -102,14 +102,18 @@ Task<Result<bool>> has_same_incarnation(Repository* repository, BlobStore* blobs
   if (manifest.root_incarnation() != 0) {
     co_return manifest.root_incarnation() == current->root_incarnation();
   }
+  if (manifest.source().wall_time_ns() <= current->metadata_restore_time_ns()) co_return false;
   // Format version 3. The root's access time is that of the file system's creation, unless a
   // program or a finished restore has set it.
   CatalogReader old_catalog(repository->get_loop(), *blobs, manifest);
   CatalogReader catalog(repository->get_loop(), *blobs, *current);
   const Result<proto::Attributes> old_root = co_await old_catalog.read_inode(kRootInodeId);
+  // Nothing can be restored from a backup without its root.
+  if (has_error(old_root, ErrorCode::kNotFound) || has_error(old_root, ErrorCode::kCorrupt))
+    co_return true;
+  CAPFS_CO_RETURN_IF_ERROR(old_root);
   CAPFS_CO_ASSIGN_OR_RETURN(const auto root, co_await catalog.read_inode(kRootInodeId));
-  co_return old_root &&
-      old_root->access_time().SerializeAsString() == root.access_time().SerializeAsString();
+  co_return old_root->access_time().SerializeAsString() == root.access_time().SerializeAsString();
 }
 
 Task<Result<PruningResult>> prune_backups(Repository* repository, BlobStore* blobs,

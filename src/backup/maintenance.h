@@ -11,7 +11,7 @@ namespace capfs {
 Task<Result<void>> verify_data_backups(Repository* repository, std::vector<StoredBackup> backups,
                                        BackupProgress* progress);
 
-// False unless `backup` is certainly of the same incarnation of the file system as `current`.
+// False if `backup` may be a usable one of another incarnation of the file system than `current`.
 Task<Result<bool>> has_same_incarnation(Repository* repository, BlobStore* blobs,
                                         StoredBackup backup,
                                         const proto::DataBackupManifest* current);

@@ -10,7 +10,10 @@ namespace {
 
 constexpr size_t kWorkerCount = 64;
 
-bool matches_saved_inode(const proto::Attributes& inode, const proto::Attributes& saved) {
+bool matches_saved_inode(proto::Attributes inode, const proto::Attributes& saved) {
+  // A client reports one more byte if the end of the file is incomplete.
+  if (!inode.incomplete_ranges().empty() && inode.size() == saved.size() + 1)
+    inode.set_size(saved.size());
   return (inode.mode() & S_IFMT) == (saved.mode() & S_IFMT) &&
          inode.symlink_target() == saved.symlink_target() &&
          (!S_ISREG(saved.mode()) || has_saved_size_and_time(inode, saved));

@@ -170,7 +170,8 @@ struct WriteOnceCreatorState {
   std::optional<uint64_t> creator_generation;  // Of the session, if this client is the creator.
   uint32_t opening_writer_count = 0;
   uint32_t unanswered_close_count = 0;
-  bool is_close_sent = false;                               // Since the last reopening.
+  bool has_refused_change = false;  // By the shutdown. The close then does not finish the file.
+  bool is_close_sent = false;       // Since the last reopening.
   std::shared_ptr<const UntrackedWrites> untracked_writes;  // Null unless there can be some.
 };
 
@@ -222,9 +223,11 @@ struct CachedInode {
   proto::Attributes get_attributes() const;
   // The size that callers see; see expose_lost_tail().
   uint64_t get_reported_size() const;
-  // The shard accepts them by itself once this client has given up kWrite.
+  // The shard accepts them by itself once other clients may read the file.
   bool has_unsynced_holes() const {
-    return attributes.has_unsynced_hole_offset() && has_bits(held_bits, kWrite);
+    return attributes.has_unsynced_hole_offset() &&
+           (has_bits(held_bits, kWrite) ||
+            attributes.write_once_state() == proto::Attributes::OPEN);
   }
   // Fails with kLostWrite if writes were lost since `loss_count` had the value `earlier_count`.
   Result<void> check_loss_count(uint64_t earlier_count) const;

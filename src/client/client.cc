@@ -22,6 +22,7 @@
 #include "client/write/range_copier.h"
 #include "client/write/rename_publisher.h"
 #include "client/write/write_once.h"
+#include "protocol/write_once.h"
 #include "rpc/revocation_follower.h"
 #include "rpc/topology/topology.h"
 
@@ -586,9 +587,9 @@ Task<Result<uint64_t>> Client::allocate(AllocateRequest request) {
 }
 
 Task<Result<uint64_t>> Client::copy_range(CopyRequest request) {
-  CAPFS_CO_RETURN_IF_ERROR(components_->writer.check_accepting_writes());
   CAPFS_CO_ASSIGN_OR_RETURN(const auto source, components_->get_file(request.source_handle));
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_writable_file(request.handle));
+  CAPFS_CO_RETURN_IF_ERROR(components_->writer.admit_change(*file->inode));
   if (components_->quotas.may_limit(*file->inode)) {
     // Callers pass a size far beyond the end of the source.
     const uint64_t byte_count = std::min(request.size, source->inode->get_size());
@@ -815,6 +816,18 @@ void Client::close(FileHandle handle) {
   if (!inode->is_writer_closed) return;
   components_->writer.handle_last_writer_close(inode);
   inode->changed.notify_all();
+}
+
+Task<> Client::record_failed_write(InodeId inode_id) {
+  const auto entry = std::ranges::find_if(components_->open_files, [&](const auto& open_file) {
+    return open_file.second->inode->id == inode_id && open_file.second->is_writable;
+  });
+  if (entry == components_->open_files.end()) co_return;
+  const std::shared_ptr<OpenFile> file = entry->second;
+  if (file->inode->attributes.write_once_state() != proto::Attributes::OPEN) co_return;
+  // It fails only if the file has lost writes, or the session has ended.
+  if (co_await add_incomplete_ranges(entry->first, get_unfinished_range(file->inode->attributes)))
+    components_->inodes.record_loss(*file->inode);
 }
 
 void Client::close_all_handles() {

@@ -295,6 +295,9 @@ class Client {
   // `may_discard_result` is awaited only for such a loss; if it returns true, the loss stays
   // unreported.
   Task<Result<void>> sync_all(std::function<Task<bool>()> may_discard_result = nullptr);
+  // Call before a write fails because of a restart. If this client creates the write-once file, it
+  // becomes incomplete, because the close of the failed job must not finish it.
+  Task<> record_failed_write(InodeId inode_id);
   // For a mount that the kernel has destroyed, possibly without sending each RELEASE.
   void close_all_handles();
   // The files whose pages a writable mapping may have changed.

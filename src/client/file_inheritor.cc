@@ -58,7 +58,8 @@ Task<> FileInheritor::inherit_items(Session* session, proto::SessionHandle prede
       proto::InheritOperation::Item& item = *request.mutable_inherit()->add_items();
       item.set_inode_id(file->inode->id);
       item.set_is_running_program(file->is_program);
-      item.set_is_writable(file->is_writable);
+      // The close of a handle that has failed must not finish a write-once file.
+      item.set_is_writable(file->is_writable && file->check_for_lost_writes());
       if (!owner) continue;
       item.mutable_lock_owner()->set_owner(owner->id);
       item.mutable_lock_owner()->set_is_flock(owner->is_flock);

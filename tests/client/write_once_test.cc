@@ -136,6 +136,18 @@ TEST_F(UntrackedWriteTest, EvictionAfterEndKeepsFileAndModificationTime) {
             1000);
 }
 
+TEST_F(UntrackedWriteTest, EvictionBeforeTheCloseKeepsTheSyncedBytes) {
+  ASSERT_OK(end_untracked_writes(/*is_lost=*/false));
+  ASSERT_OK(get_writer().run(get_writer().get_client().sync(handle)));
+  get_writer().get_client().abandon_sessions("the test evicts the writer");
+  EXPECT_ERROR(read_file(get_reader(), path), ErrorCode::kLostWrite);
+  EXPECT_TRUE(has_content(
+      get_reader().run(get_reader().read_range(open_file(get_reader(), path, false), 0, 4)),
+      "byte"));
+  ASSERT_OK(get_reader().run(get_reader().get_client().recover({get_inode_id(path)})));
+  EXPECT_TRUE(has_content(read_file(get_reader(), path), "bytes"));
+}
+
 TEST_F(UntrackedWriteTest, LostCopyMakesFileIncomplete) {
   EXPECT_ERROR(end_untracked_writes(/*is_lost=*/true), ErrorCode::kLostWrite);
   get_writer().get_client().close(handle);

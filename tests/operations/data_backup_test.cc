@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/data_restore.h"
+#include "metadata/backup/backup.h"
 #include "operations/operations_fixture.h"
 #include "protocol/entry_name.h"
 #include "protocol/trash.h"
@@ -132,6 +133,29 @@ class DataBackupTest : public OperationsFixture {
     for (int index = 0; index < file_count; ++index) {
       files.emplace_back(fmt::format("{}{}", prefix, index), generate_bytes(20 * kKiB));
       save_file(get_writer(), files.back().first, files.back().second);
+    }
+  }
+
+  void back_up_in_format_3() {
+    proto::DataBackupManifest manifest = back_up().value().manifest;
+    manifest.set_format_version(3);
+    manifest.clear_root_incarnation();
+    store->objects.erase("manifests/" + store->list_objects("manifests")->front());
+    const std::string content = manifest.SerializeAsString();
+    store->objects["manifests/1-" + get_content_name(content)] = content;
+  }
+  Disk& get_backup_disk() { return get_world().get_host("administrator").get_disk(); }
+  void restore_metadata() {
+    for (const std::string& name : cluster->list_metadata_hosts()) {
+      get_world().get_host(name).crash_processes();
+      get_world().get_host(name).get_disk().erase_all();
+    }
+    for (size_t index = 0; index < 3; ++index) cluster->start_metadata_server(index);
+    start_administrator();
+    ASSERT_OK(run(restore_backup(&*administrator, &get_backup_disk())));
+    for (size_t index = 0; index < 3; ++index) {
+      cluster->start_data_server(index);
+      cluster->start_client(index);
     }
   }
 
@@ -399,12 +423,7 @@ TEST_F(DataBackupTest, PruningKeepsTheBackupsOfAnotherIncarnation) {
 
 TEST_F(DataBackupTest, ManifestOfFormat3IsPrunedOnlyByItsOwnFileSystem) {
   save_files("/file-", 3);
-  proto::DataBackupManifest manifest = back_up().value().manifest;
-  manifest.set_format_version(3);
-  manifest.clear_root_incarnation();
-  store->objects.erase("manifests/" + store->list_objects("manifests")->front());
-  const std::string content = manifest.SerializeAsString();
-  store->objects["manifests/1-" + get_content_name(content)] = content;
+  back_up_in_format_3();
   const auto objects = store->objects;
   EXPECT_EQ(back_up({.kept_count = 1}).value().pruning.value().removed_count, 1);
 
@@ -414,6 +433,40 @@ TEST_F(DataBackupTest, ManifestOfFormat3IsPrunedOnlyByItsOwnFileSystem) {
   EXPECT_EQ(back_up({.kept_count = 1}).value().pruning.value().removed_count, 0);
   ASSERT_OK(restore_path({}, 1));
   expect_all_files(get_reader());
+}
+
+TEST_F(DataBackupTest, ManifestOfFormat3OutlastsARestoreOfTheMetadata) {
+  save_file(get_writer(), "/older", "older");
+  ASSERT_OK(run(create_backup(&*administrator, &get_backup_disk())));
+  save_file(get_writer(), "/newer", "newer");
+  back_up_in_format_3();
+  restore_metadata();
+  EXPECT_EQ(back_up({.kept_count = 1}).value().pruning.value().foreign_count, 1);
+  ASSERT_OK(restore_path({{"newer"}, {"newer"}}, 1));
+}
+
+TEST_F(DataBackupTest, ManifestOfFormat3WithoutItsCatalogIsPruned) {
+  back_up_in_format_3();
+  store->objects.erase("packs/" + store->list_objects("packs")->front());
+  save_file(get_writer(), "/file", "content");
+  EXPECT_EQ(back_up({.kept_count = 1}).value().pruning.value().removed_count, 1);
+}
+
+// Release 0.5.0 left such files, which read as complete.
+TEST_F(DataBackupTest, OpenWriteOnceFileWithoutACreatorIsComplete) {
+  constexpr uint32_t kPageMagic = 0x50424643;
+  save_file(get_writer(), "/file", "content");
+  ASSERT_OK(run(create_backup(&*administrator, &get_backup_disk())));
+  proto::BackupPage page;
+  ASSERT_TRUE(page.ParseFromString(
+      read_checked_file(get_backup_disk(), "shard-0-0", kPageMagic, 2).value()));
+  ASSERT_EQ(page.records().inodes_size(), 2);
+  page.mutable_records()->mutable_inodes(1)->set_write_once_state(proto::Attributes::OPEN);
+  page.mutable_records()->mutable_inodes(1)->set_creator_session_id(1);
+  ASSERT_OK(
+      write_checked_file(get_backup_disk(), "shard-0-0", kPageMagic, 2, page.SerializeAsString()));
+  restore_metadata();
+  EXPECT_EQ(back_up().value().manifest.incomplete_file_count(), 0);
 }
 
 TEST_F(DataBackupTest, LostChunkIsRestoredAsIncompleteAndPreventsPruning) {

@@ -73,6 +73,11 @@ Result<void> FileWriter::check_accepting_writes() const {
   return make_error(ErrorCode::kIoError, "the client is shutting down");
 }
 
+Result<void> FileWriter::admit_change(CachedInode& inode) const {
+  inode.write_once.has_refused_change |= !is_accepting_writes_;
+  return check_accepting_writes();
+}
+
 bool FileWriter::is_memory_exhausted() const {
   return uploader_.is_out_of_space() && !memory_.has_room(0);
 }
@@ -89,7 +94,7 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
   Preparation preparation;
   OperationProtection protection;
   while (true) {
-    CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
+    CAPFS_CO_RETURN_IF_ERROR(admit_change(*inode));
     CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
     CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
     if (has_bits(inode->held_bits, kBuffer) && uploader_.is_out_of_space()) {
@@ -109,7 +114,11 @@ Task<Result<WriteResult>> FileWriter::write(std::shared_ptr<OpenFile> file, Writ
       continue;
     }
     if (!inode->can_use(kExclusiveBits) || inode->writes.has_detached_change()) {
-      CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, &protection, is_small));
+      const Result<void> grant =
+          co_await acquire_bits(inode, kExclusiveBits, &protection, is_small);
+      // A later session may not write a write-once file.
+      CAPFS_CO_RETURN_IF_ERROR(file->check_for_lost_writes());
+      CAPFS_CO_RETURN_IF_ERROR(grant);
       continue;
     }
     if (request.required_file_size.value_or(inode->get_size()) != inode->get_size()) {
@@ -272,7 +281,7 @@ Task<Result<void>> FileWriter::prepare_mapped_writes(InodePointer inode, uint64_
   while (true) {
     CAPFS_CO_RETURN_IF_ERROR(check_mapped_write_memory(inode->id));
     CAPFS_CO_RETURN_IF_ERROR(co_await acquire_bits(inode, kExclusiveBits, protection));
-    CAPFS_CO_RETURN_IF_ERROR(check_accepting_writes());
+    CAPFS_CO_RETURN_IF_ERROR(admit_change(*inode));
     // That truncation has no intent, so its call can fail while it is unanswered. It would then
     // erase the later stores to these pages.
     if (inode->writes.change_cancellation != nullptr && inode->writes.mapped_ranges.empty()) {

@@ -53,6 +53,8 @@ class FileWriter {
   // Later writes fail, except page write-back.
   void stop_accepting_writes() { is_accepting_writes_ = false; }
   Result<void> check_accepting_writes() const;
+  // The same, and remembers a refusal for the file.
+  Result<void> admit_change(CachedInode& inode) const;
 
  private:
   void record_if_empty(const InodePointer& inode);

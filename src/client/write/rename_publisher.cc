@@ -9,10 +9,10 @@ namespace {
 constexpr size_t kMaxAncestorCount = 256;
 
 // Without kRead, another client may have unsaved writes.
-bool needs_sync_record(const CachedInode& file) {
+bool needs_sync_record(const CachedInode& file, bool is_flushed = true) {
   return S_ISREG(file.attributes.mode()) && has_bits(file.held_bits, kRead) &&
          file.attributes.link_count() > 0 && file.attributes.incomplete_ranges().empty() &&
-         (file.has_unsynced_holes() ||
+         ((is_flushed && file.has_unsynced_holes()) ||
           (file.attributes.allocated_bytes() == 0 && !file.attributes.is_synced() &&
            file.writes.dirty_data.empty()));
 }
@@ -93,8 +93,8 @@ Task<> RenamePublisher::record_sync(InodePointer file, Result<void>* combined_re
 Task<Result<void>> RenamePublisher::record_syncs(InodeId directory_id, bool is_recursive) {
   std::map<InodeId, InodePointer> files;
   const auto add_file = [&](const InodePointer& file) {
-    // Only the recursive callers have written the mapped pages back.
-    if (needs_sync_record(*file) &&
+    // Only the recursive callers have flushed the files, and written the mapped pages back.
+    if (needs_sync_record(*file, /*is_flushed=*/is_recursive) &&
         (is_recursive ? may_be_below(*file, directory_id)
                       : file->writes.mapped_ranges.empty() && may_be_child(*file, directory_id))) {
       files[file->id] = file;

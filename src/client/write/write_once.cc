@@ -47,7 +47,7 @@ Task<Result<void>> announce_writable_open(NamespaceOperations* names, InodePoint
 void announce_writer_close(const InodePointer& pointer) {
   CachedInode& inode = *pointer;
   if (!is_announced_as_open(inode) || inode.writable_handle_count > 0 ||
-      inode.write_once.opening_writer_count > 0) {
+      inode.write_once.opening_writer_count > 0 || inode.write_once.has_refused_change) {
     return;
   }
   inode.write_once.is_close_sent = true;

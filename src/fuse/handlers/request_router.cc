@@ -99,6 +99,9 @@ Task<> RequestRouter::fail_after_old_session(fuse_in_header header) {
   if (const NodePointer node = context_.nodes.find_node(header.nodeid)) {
     co_await context_.client.wait_for_inheritance(node->inode_id);
     std::ignore = co_await context_.client.get_attributes(node->inode_id);
+    if (header.opcode == FUSE_WRITE || header.opcode == FUSE_FALLOCATE) {
+      co_await context_.client.record_failed_write(node->inode_id);
+    }
   }
   fail_request(context_.connection.get_device(), header, EIO);
   drainer_.end_change();

@@ -24,10 +24,12 @@ constexpr size_t kInodeBatchSize = 64;
 class PageBuilder {
  public:
   PageBuilder(const NamespaceStore& store, const std::map<InodeId, RangeSet>& intents,
-              const std::set<InodeId>& batch_directory_ids, proto::ReadExportResponse& page)
+              const std::set<InodeId>& batch_directory_ids, const std::set<SessionId>& session_ids,
+              proto::ReadExportResponse& page)
       : store_(store),
         intents_(intents),
         batch_directory_ids_(batch_directory_ids),
+        session_ids_(session_ids),
         records_(*page.mutable_records()),
         cursor_(*page.mutable_cursor()) {}
 
@@ -68,7 +70,9 @@ class PageBuilder {
         add_incomplete_ranges(intent->second, inode);
       }
       if (inode.has_untracked_writes()) record_untracked_loss(inode);
-      if (inode.write_once_state() == proto::Attributes::OPEN) record_unfinished_end(inode);
+      if (inode.write_once_state() == proto::Attributes::OPEN &&
+          session_ids_.contains(inode.creator_session_id()))
+        record_unfinished_end(inode);
       const bool has_segments = inode.allocated_bytes() > 0;
       if (has_segments && has_detached_ranges()) inode.clear_allocated_bytes();
       count_record(*records_.add_inodes() = inode);
@@ -125,6 +129,7 @@ class PageBuilder {
   const NamespaceStore& store_;
   const std::map<InodeId, RangeSet>& intents_;
   const std::set<InodeId>& batch_directory_ids_;
+  const std::set<SessionId>& session_ids_;
   proto::BackupRecords& records_;
   proto::ExportCursor& cursor_;
   size_t byte_count_ = 0;
@@ -225,6 +230,7 @@ void ShardExporter::begin_export(Export& current) {
   counters.set_last_name_sequence(state_.get_namespace().get_totals().last_name_sequence());
   uint64_t max_lease_ns = context_.get_config().lease_duration.count();
   for (const auto& [session_id, session] : tables.sessions.get_sessions()) {
+    current.session_ids.insert(session_id);
     max_lease_ns = std::max(max_lease_ns, session.identity.max_lease_duration_ns());
   }
   counters.set_max_lease_duration_ns(max_lease_ns);
@@ -306,7 +312,8 @@ Result<proto::ReadExportResponse> ShardExporter::read_page(
   proto::ReadExportResponse page;
   *page.mutable_cursor() = request.cursor();
   const NamespaceStore store(*view, context_.get_shard_id());
-  PageBuilder(store, current->intents, current->batch_directory_ids, page).fill_page();
+  PageBuilder(store, current->intents, current->batch_directory_ids, current->session_ids, page)
+      .fill_page();
   return page;
 }
 

@@ -35,6 +35,7 @@ class ShardExporter {
     std::optional<proto::ShardCounters> counters;  // Set by BEGIN.
     std::map<InodeId, RangeSet> intents;
     std::set<InodeId> batch_directory_ids;
+    std::set<SessionId> session_ids;
   };
 
   Task<Result<void>> pause_decisions(uint64_t backup_id);

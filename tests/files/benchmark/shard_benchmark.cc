@@ -48,7 +48,7 @@ class BareSession final : private SessionListener {
       : shard_id(shard_id),
         renewal_schedule(loop),
         session(loop, endpoint, runtime.get_metrics(), runtime.get_config(), shard_id, "benchmark",
-                /*mount_id=*/0, *this, renewal_schedule, {}) {}
+                /*mount_id=*/0, *this, renewal_schedule, incarnation, {}) {}
 
   Task<proto::OperationReply> execute(Request request) {
     Result<proto::OperationReply> reply = co_await session.execute_request(std::move(request));
@@ -59,6 +59,7 @@ class BareSession final : private SessionListener {
   const ShardId shard_id;
   SessionId session_id = 0;
   RenewalSchedule renewal_schedule;
+  std::atomic<uint64_t> incarnation = 0;
   Session session;
 
  private:

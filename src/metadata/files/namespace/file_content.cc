@@ -157,9 +157,7 @@ void accept_holes(proto::Attributes& inode) {
 }
 
 void record_unfinished_end(proto::Attributes& inode) {
-  RangeSet end_of_file;
-  end_of_file.add(inode.size(), kUnboundedEnd);
-  add_incomplete_ranges(end_of_file, inode);
+  add_incomplete_ranges(get_unfinished_range(inode), inode);
 }
 
 Result<proto::FileTime> validate_time(const proto::FileTime& time) {

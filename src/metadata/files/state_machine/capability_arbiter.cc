@@ -285,7 +285,8 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
   // Other clients may now read this version. A lost intent has already made the file incomplete.
   if (has_bits(old_holder.bits & ~remaining.bits, kWrite)) {
     if (Result<proto::Attributes> inode = store_.get_inode(inode_id);
-        inode && inode->has_unsynced_hole_offset()) {
+        inode && inode->has_unsynced_hole_offset() &&
+        inode->write_once_state() != proto::Attributes::OPEN) {
       accept_holes(*inode);
       store_.put_inode(*inode);
     }
