@@ -19,4 +19,4 @@ sync fails because of other bytes, such as a concurrent mapped store, or whose p
 
 **Tests:** `failed_synchronous_append_takes_effect.py`, `SynchronousAppendTest`.
 
-**Fix in 0.5.0:** [A tracepoint](../tracepoints.md) shows `IOCB_APPEND`, so a synchronous write with `RWF_APPEND` is uploaded first too. Waiting for space instead of failing was rejected, because a job on full servers would never end. Without tracepoints, the bug remains.
+**Fix in 0.5.0:** [A tracepoint](../tracepoints.md) shows `IOCB_APPEND`, so a synchronous write with `RWF_APPEND` is uploaded first too. Waiting for space instead of failing was rejected, because a job on full servers would never end. Without tracepoints, the bug remains: `failed_rwf_append_without_bpf_takes_effect.py` is the expected failure.

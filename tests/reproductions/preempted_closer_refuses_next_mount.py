@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 # Expected failure: KB485
-"""Runs closer_competes_for_cache_directory.py with CASE=preempted, for up to 15 rounds."""
+"""closer_competes_for_cache_directory.py, with CASE=preempted and up to 25 rounds."""
 import os
 import runpy
-from pathlib import Path
 
-os.environ.update(CASE="preempted", ROUND_COUNT="15")
-runpy.run_path(str(Path(__file__).with_name("closer_competes_for_cache_directory.py")))
+os.environ.update(CASE="preempted", ROUND_COUNT="25")
+runpy.run_module("closer_competes_for_cache_directory")
