@@ -32,14 +32,18 @@ They keep their mark as races, because they depend on the machine's speed. `Spli
 
 **Fix.** The daemon's invalidation skips the READs that wait for a lease. While it runs, the daemon publishes the time every 10 ms, unless a page WRITE or a truncation is pending, or a reply with pages is unsent.
 The watchdog still invalidates at the deadline, but receives requests only once that time is a twentieth of the lease old.
+The daemon also publishes the ranges of the waiting READs, which the watchdog skips. If the watchdog lacks threads for that long, or needs over 256, it fails the READs as before.
+
+**Failed first version.** Without those ranges, each locked page blocked a thread. With 160 faulting processes, the watchdog had 2,066 threads and 251 MiB, and no thread left to pass a starved job's page. It now has 33 to 43 threads.
+With 0.5.0, 93 of those processes got `SIGBUS`.
 
 | Option | Result |
 |---|---|
 | The watchdog forwards the page READs, as for a restart | Rejected from the code. A READ that is resent twice keeps its `unique`, so the daemon could get a copy after it has answered another. An invalidation would skip that copy's pages as empty |
 | The daemon postpones the deadline | Rejected: the watchdog's threads have the higher priority, and would start later |
 
-**Cost.** If the daemon stalls during its invalidation, the watchdog spools dirty pages up to a twentieth of the lease later. Its calls can wait at the pages of a READ until the outage ends, with a thread for each.
+**Cost.** If the daemon stalls during its invalidation, the watchdog spools dirty pages up to a twentieth of the lease later.
 
 **Still open.** A fault can give `SIGBUS` if the daemon stalls for that long, or a write-back waits, as for unreachable data servers. The old bytes of a paused or cut-off daemon are unchanged.
 
-**Test.** `slow_invalidation_fails_page_fault.py`, with both variants, gives `SIGBUS` with 0.5.0. Its first version passed, because its job used the large file itself, whose pages stay cached while the kernel unmaps them.
+**Test.** `slow_invalidation_fails_page_fault.py`, with both variants, gives `SIGBUS` with 0.5.0. An earlier version passed, because its job used the large file itself, whose pages stay cached while the kernel unmaps them.

@@ -1,5 +1,7 @@
 #include "fuse/cache_invalidator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/client.h"
@@ -200,10 +202,24 @@ Task<> CacheInvalidator::revoke_nodes(std::vector<NodePointer> nodes, Capability
   if (!tasks.empty()) co_await wait_for_all(loop_, std::move(tasks));
 }
 
+void CacheInvalidator::publish_deferred_reads() {
+  std::vector<std::pair<NodeId, PageRange>> reads;
+  for (const NodePointer& node : std::views::join(*lapsed_nodes_)) {
+    for (const auto& [unique, read] : node->pages.deferred_reads)
+      reads.emplace_back(node->id, read.range);
+  }
+  watchdog_.set_deferred_reads(reads);
+}
+
 // Only the watchdog can cancel a reply that a stalled thread has not sent.
 Task<> CacheInvalidator::report_progress(ShardId shard_id, std::vector<NodePointer> nodes) {
-  std::erase_if(nodes, [](const NodePointer& node) { return !node->has_pages(); });
+  std::erase_if(nodes, [](const NodePointer& node) {
+    return !node->has_pages() && node->handles.readable_count == 0;
+  });
+  const auto entry = lapsed_nodes_->insert(lapsed_nodes_->end(), nodes);
+  const absl::Cleanup cleanup = [lists = lapsed_nodes_, entry] { lists->erase(entry); };
   while (true) {
+    publish_deferred_reads();
     if (page_reply_token_.use_count() == 1 && std::ranges::none_of(nodes, has_blocking_request))
       watchdog_.set_progress_time(shard_id, loop_.get_time());
     co_await sleep_for(loop_, kProgressReportInterval);

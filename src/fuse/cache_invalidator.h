@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "client/kernel_cache.h"
 #include "fuse/entries/entry_cache.h"
 #include "fuse/nodes/node_table.h"
@@ -64,6 +66,7 @@ class CacheInvalidator final : public KernelCache {
 
  private:
   void publish_node_parts();
+  void publish_deferred_reads();
   bool replay_pages(const SpooledPages& pages);
   void invalidate_cached_attributes(Node& node);
   Task<> revoke_nodes(std::vector<NodePointer> nodes, CapabilityBits lost_bits);
@@ -81,6 +84,9 @@ class CacheInvalidator final : public KernelCache {
   Client* client_ = nullptr;
   PinnedPageMonitor* pinned_pages_ = nullptr;
   const std::shared_ptr<void> page_reply_token_ = std::make_shared<bool>();
+  // For each running invalidate_shard(), whose coroutine can outlive this object.
+  using NodeLists = std::list<std::vector<NodePointer>>;
+  std::shared_ptr<NodeLists> lapsed_nodes_ = std::make_shared<NodeLists>();
   PageCache pages_;
   SizeSynchronizer sizes_;
 };

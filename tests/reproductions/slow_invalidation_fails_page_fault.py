@@ -2,7 +2,7 @@
 """A metadata outage lapses the lease of a daemon with one core, whose invalidation of a widely shared mapping is slow.
 
 A job keeps using the mapping of another, small file, so its page READ waits for the lease while the watchdog's deadline passes.
-Correct: the job gets no SIGBUS, and another mount reads its last store. CASE=load only loads from that mapping.
+Correct: no process gets SIGBUS, and another mount reads the last store. CASE=load only loads from that mapping.
 """
 # Variant: CASE=load
 import itertools
@@ -23,11 +23,14 @@ MADV_POPULATE_READ = 22
 flags = mmap.mmap(-1, 2)
 
 
-def keep_mapping(mapping: mmap.mmap) -> None:
+def keep_mapping(mapping: mmap.mmap, offset: int) -> int:
     mapping.madvise(MADV_POPULATE_READ)
     flags[0] = 1
+    total = 0
     while not flags[1]:
-        time.sleep(0.5)
+        total += mapping[offset]
+        time.sleep(0.1)
+    return total
 
 
 def use_mapping(path: Path) -> bytes:
@@ -52,10 +55,11 @@ def check_behavior(cluster: Cluster) -> Result:
     (cluster.mounts[0] / "large").touch()
     os.truncate(cluster.mounts[0] / "large", FILE_BYTES)
     mapping = mmap.mmap(os.open(mount_point / "large", os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+    readers = []
     job = ChildCall(use_mapping, mount_point / "small")
     for index in range(PROCESS_COUNT):
         flags[0] = 0
-        ChildCall(keep_mapping, mapping)
+        readers.append(ChildCall(keep_mapping, mapping, index * (FILE_BYTES // PROCESS_COUNT)))
         require_condition(wait_until(lambda: flags[0], 60), f"process index={index} did not map the file")
     for index in range(3):
         cluster.send_signal(f"metadata-{index}", signal.SIGSTOP)
@@ -68,7 +72,8 @@ def check_behavior(cluster: Cluster) -> Result:
     require_condition(has_missed_deadline, "the invalidation has ended before the watchdog's deadline")
     flags[1] = 1
     outcome = job.wait_for_outcome(60)
-    return compare_values(get_outcome(os.pread, os.open(remote_path, os.O_RDONLY), 8, 0), outcome)
+    content = get_outcome(os.pread, os.open(remote_path, os.O_RDONLY), 8, 0)
+    return compare_values((content, {0}), (outcome, {reader.wait_for_outcome(60) for reader in readers}))
 
 
 run_reproduction(check_behavior, "--shards", "1", "--mounts", "1")

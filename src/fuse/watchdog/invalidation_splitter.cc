@@ -230,6 +230,13 @@ void InvalidationSplitter::start_queued_calls() {
   state_->job_added.notify_all();
 }
 
+bool InvalidationSplitter::lacks_threads(size_t max_thread_count) const {
+  const State::Lock lock(state_->mutex);
+  // Two of the started threads run no job.
+  return state_->busy_thread_count + state_->count_jobs() >
+         std::min(max_thread_count, state_->started_thread_count - 2);
+}
+
 bool InvalidationSplitter::is_idle() const {
   const State::Lock lock(state_->mutex);
   return state_->busy_thread_count + state_->count_jobs() == 0;

@@ -34,6 +34,8 @@ class InvalidationSplitter {
   void start_queued_calls();
   // True if none of this object's threads has a job.
   bool is_idle() const;
+  // True if its jobs need more threads than it has started, or than `max_thread_count`.
+  bool lacks_threads(size_t max_thread_count) const;
 
  private:
   struct State;

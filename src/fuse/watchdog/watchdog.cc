@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <span>
 #include <thread>
 
 #include "base/log.h"
@@ -20,6 +21,18 @@ namespace {
 // Above all writable pages of a mount with the default lease, even if its dirty pages have no
 // limit.
 constexpr uint64_t kSpoolCapacityBytes = kGiB;
+
+// Returns the number of `parts` that fit `table`.
+size_t store_parts(const std::vector<std::pair<NodeId, PageRange>>& parts,
+                   std::span<WatchdogState::NodePart> table) {
+  const size_t part_count = std::min(parts.size(), table.size());
+  for (size_t index = 0; index < part_count; ++index) {
+    table[index].node_id = parts[index].first;
+    table[index].begin = parts[index].second.begin;
+    table[index].end = parts[index].second.end;
+  }
+  return part_count;
+}
 
 }  // namespace
 
@@ -129,13 +142,13 @@ void Watchdog::update_node(Slot slot, NodeId node_id, bool is_sealed) {
 }
 
 void Watchdog::set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts) {
-  const size_t part_count = std::min(parts.size(), state_->parts.size());
-  for (size_t index = 0; index < part_count; ++index) {
-    state_->parts[index].node_id = parts[index].first;
-    state_->parts[index].begin = parts[index].second.begin;
-    state_->parts[index].end = parts[index].second.end;
-  }
-  state_->part_count = part_count;
+  state_->part_count = store_parts(parts, state_->parts);
+}
+
+void Watchdog::set_deferred_reads(const std::vector<std::pair<NodeId, PageRange>>& reads) {
+  ++state_->deferred_read_version;
+  state_->deferred_read_count = store_parts(reads, state_->deferred_reads);
+  ++state_->deferred_read_version;
 }
 
 void Watchdog::close_gate_if_aborted() const {

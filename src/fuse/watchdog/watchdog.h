@@ -65,6 +65,8 @@ class Watchdog final : public NodeWatcher {
   std::optional<Slot> add_node(NodeId node_id, bool is_sealed) override;
   void update_node(Slot slot, NodeId node_id, bool is_sealed) override;
   void remove_node(Slot slot) override;
+  // Replaces WatchdogState::deferred_reads.
+  void set_deferred_reads(const std::vector<std::pair<NodeId, PageRange>>& reads);
   // Replaces WatchdogState::parts.
   void set_node_parts(const std::vector<std::pair<NodeId, PageRange>>& parts);
 

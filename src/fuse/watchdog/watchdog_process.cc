@@ -46,6 +46,8 @@ constexpr size_t kInvalidationThreadCount = 8;
 constexpr size_t kMaxThreadCount = 16;
 // A locked page blocks up to two of them in a file of 128 MiB, and three in one of 8 GiB.
 constexpr size_t kSplitterThreadCount = 8;
+// With more blocked threads, the watchdog fails the page READs even of a running daemon.
+constexpr size_t kMaxBlockedThreadCount = 256;
 // One may wait for the reply to a DESTROY.
 constexpr size_t kPoolThreadCount = 2;
 
@@ -311,6 +313,30 @@ class WatchdogProcess {
     return is_daemon_dead_;
   }
 
+  // The call of `splitter_`. Each page of a deferred READ would block one of its threads.
+  void invalidate_range(NodeId node_id, PageRange range) {
+    while (range.begin < range.end && !is_invalidation_obsolete_) {
+      std::optional<PageRange> read;
+      if (may_skip_reads_ && is_daemon_invalidating())
+        read = resources_.state->find_deferred_read(node_id, range);
+      if (!read) return static_cast<void>(invalidate_node_pages(resources_.device, node_id, range));
+      if (range.begin < read->begin)
+        invalidate_node_pages(resources_.device, node_id, {range.begin, read->begin});
+      range.begin = read->end;
+    }
+  }
+
+  // True if the daemon has finished the invalidation of each shard whose deadline was after `time`.
+  bool has_daemon_invalidated_since(TimePoint time) const {
+    for (size_t index = 0; index < handled_deadlines_.size(); ++index) {
+      if (handled_deadlines_[index] != TimePoint::max() && handled_deadlines_[index] > time &&
+          resources_.state->deadlines[index].load() != TimePoint::max()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void invalidate_parts() {
     for (size_t index = next_part_++; index < resources_.state->part_count; index = next_part_++) {
       const WatchdogState::NodePart& part = resources_.state->parts[index];
@@ -334,6 +360,8 @@ class WatchdogProcess {
   // The jobs of an earlier call may still wait for a page that the daemon has not answered.
   void start_invalidation() {
     dirty_page_limit_.throttle_stores();
+    is_invalidation_obsolete_ = false;
+    may_skip_reads_ = !wait_for_daemon_death(0s);
     next_part_ = 0;
     next_slot_ = 0;
     for (JobThread& thread : invalidation_threads_) thread.start_job();
@@ -343,14 +371,23 @@ class WatchdogProcess {
   // Fails only the requests that may block it, and only if it is blocked or the daemon is dead.
   // Returns early if the daemon has finished its own invalidation.
   void wait_for_invalidation() {
-    const TimePoint blocked_time = read_boot_time() + kBlockedInvalidationDelay;
+    const TimePoint start_time = read_boot_time();
+    const TimePoint blocked_time = start_time + kBlockedInvalidationDelay;
+    TimePoint thread_deadline = start_time + get_allocation_timeout();
     while (!std::ranges::all_of(invalidation_threads_, &JobThread::is_idle) ||
            !splitter_.is_idle()) {
       const bool is_dead = wait_for_daemon_death(0s);
       if (is_dead && resources_.restart->may_have_successor()) return;
-      if (!is_dead && !has_expired_deadline()) break;
+      if (!is_dead && !has_expired_deadline()) {
+        is_invalidation_obsolete_ =
+            has_daemon_invalidated_since(start_time - resources_.lease_duration);
+        break;
+      }
       if (take_expired_deadlines()) start_invalidation();
-      if (is_dead || (read_boot_time() >= blocked_time && !is_daemon_invalidating())) {
+      const TimePoint now = read_boot_time();
+      if (!splitter_.lacks_threads(kMaxBlockedThreadCount))
+        thread_deadline = now + get_allocation_timeout();
+      if (is_dead || (now >= blocked_time && !is_daemon_invalidating()) || now >= thread_deadline) {
         receive_request();
       } else {
         std::this_thread::sleep_for(1ms);
@@ -487,7 +524,10 @@ class WatchdogProcess {
                       std::bind_front(&WatchdogProcess::fail_message, this)};
   std::atomic<size_t> next_part_ = 0;
   std::atomic<uint32_t> next_slot_ = 0;
-  InvalidationSplitter splitter_{std::bind_front(invalidate_node_pages, resources_.device),
+  // The daemon has finished its own invalidation, so the remaining calls have no effect.
+  std::atomic<bool> is_invalidation_obsolete_ = false;
+  std::atomic<bool> may_skip_reads_ = false;
+  InvalidationSplitter splitter_{std::bind_front(&WatchdogProcess::invalidate_range, this),
                                  [this] { invalidate_nodes(); }, kSplitterThreadCount};
   std::list<JobThread> invalidation_threads_;
   JobThread gate_thread_{[this] { update_gate(); }};
@@ -526,6 +566,19 @@ void WatchdogState::record_resent_request(const fuse_in_header& header) {
   while (previous_number < number &&
          !max_resent_number.compare_exchange_weak(previous_number, number)) {
   }
+}
+
+std::optional<PageRange> WatchdogState::find_deferred_read(NodeId node_id, PageRange range) const {
+  const uint64_t version = deferred_read_version;
+  std::optional<PageRange> lowest_read;
+  for (const NodePart& part : std::span(deferred_reads).first(deferred_read_count)) {
+    const PageRange read{part.begin, part.end};
+    if (part.node_id == node_id && read.overlaps(range) &&
+        (!lowest_read || read.begin < lowest_read->begin)) {
+      lowest_read = read;
+    }
+  }
+  return version % 2 == 0 && version == deferred_read_version ? lowest_read : std::nullopt;
 }
 
 void invalidate_file_sizes(int device, dev_t device_number, const WatchdogState& state) {

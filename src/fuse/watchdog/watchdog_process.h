@@ -40,6 +40,8 @@ struct WatchdogState {
 
   // Either process calls it before it answers a resent request.
   void record_resent_request(const fuse_in_header& header);
+  // Returns the lowest of the `deferred_reads` that overlaps `range`, or nullopt during an update.
+  std::optional<PageRange> find_deferred_read(NodeId node_id, PageRange range) const;
 
   // The daemon's main thread may wait for a FLUSH of this mount before it sends its death signal.
   ExitDetector exit_detector;
@@ -66,6 +68,11 @@ struct WatchdogState {
   // An outdated or torn entry therefore costs only time.
   std::atomic<size_t> part_count;
   std::array<NodePart, 4096> parts;
+  // The pages of the READs that wait for a lapsed lease, which are locked and have no data. Valid
+  // while the `progress_times` are recent. The version is odd during an update.
+  std::atomic<uint64_t> deferred_read_version;
+  std::atomic<size_t> deferred_read_count;
+  std::array<NodePart, 4096> deferred_reads;
   // See KernelCache::mark_synced().
   std::array<SyncedSlot, kMaxSyncedFiles> synced_files;
 };
