@@ -357,7 +357,6 @@ Result<void> run_mount_process(MountProcessOptions options) {
   const pid_t initial_process_id = getpid();
   CAPFS_RETURN_IF_ERROR(supervise_daemon_in_container());
   CAPFS_ASSIGN_OR_RETURN(ClusterConfig config, read_cluster_config(options.cluster_file));
-  const bool can_reload = can_reload_mount_access(options);
   MountResources resources;
   resources.is_container_init = getpid() != initial_process_id;
   CAPFS_ASSIGN_OR_RETURN(fuse::MountLock lock, options.should_take_over
@@ -374,7 +373,8 @@ Result<void> run_mount_process(MountProcessOptions options) {
     CAPFS_RETURN_IF_ERROR(supervise_restarts(restart, [&resources] {
       if (resources.tracers.pins) resources.tracers.pins->close_links();
     }));
-    if (can_reload && restart.crash_count != crash_count) reload_mount_access(options, config);
+    if (restart.crash_count != crash_count && can_reload_mount_access(options))
+      reload_mount_access(options, config);
   } else {
     restart.supervisor_id = 0;
     ++restart.generation;

@@ -9,8 +9,7 @@ namespace capfs {
 // It keeps, with a warning, a value whose file is unreadable or has another cluster or identity.
 void reload_mount_access(MountProcessOptions& options, ClusterConfig& config);
 
-// False if one of those files is below the mount point, where reading it would wait for the daemon
-// that reads it. Call it while no request to the mount point can block.
+// False if a child process cannot read those files in time, as if they are on the held mount.
 bool can_reload_mount_access(const MountProcessOptions& options);
 
 }  // namespace capfs

@@ -33,13 +33,20 @@ class RestartSupervisor {
   RestartSupervisor(fuse::RestartState& state, const sigset_t& signals)
       : state_(state), signals_(signals) {}
 
-  // Returns once the next daemon may start. Otherwise it exits.
-  void wait_for_crash(pid_t daemon_id, uint64_t generation) {
+  // Returns once the next daemon may start. Otherwise it exits. Returns false if a crashed daemon's
+  // successor has ended before it started its watchdog, so the earlier one still holds the mount.
+  bool wait_for_crash(pid_t daemon_id, uint64_t generation) {
     daemon_id_ = daemon_id;
     daemon_status_.reset();
     const Clock::time_point start_time = Clock::now();
     // A thread that waits for a held request delays the status, so the watchdog reports the crash.
     while (state_.handed_over_generation < generation) {
+      if (pid_t watchdog_id = state_.watchdog_id;
+          daemon_status_ && watchdog_id <= 0 && state_.drained_generation + 1 < generation &&
+          state_.watchdog_id.compare_exchange_strong(watchdog_id, 0)) {
+        admit_restart(start_time);
+        return false;
+      }
       const bool has_ended =
           state_.is_cancelled || (daemon_status_ && !is_process_running(state_.watchdog_id));
       // After a handover, the watchdog's ID can be that of a successor.
@@ -48,6 +55,12 @@ class RestartSupervisor {
     }
     // The state now belongs to the process that has taken over.
     if (state_.drained_generation >= generation) exit_with_daemon();
+    admit_restart(start_time);
+    return true;
+  }
+
+  // Exits unless another daemon may follow the one that was started at `start_time`.
+  void admit_restart(Clock::time_point start_time) {
     reap_children();
     const bool is_fault =
         state_.has_daemon_faulted ||
@@ -119,9 +132,8 @@ Result<void> supervise_restarts(fuse::RestartState& state, const std::function<v
   prctl(PR_GET_NAME, daemon_name.data());
   state.supervisor_id = getpid();
   RestartSupervisor supervisor(state, signals);
-  while (true) {
+  for (uint64_t generation = ++state.generation;;) {
     state.watchdog_id = 0;
-    const uint64_t generation = ++state.generation;
     const pid_t daemon_id = fork_without_log_thread();
     if (daemon_id == 0) break;
     if (daemon_id < 0) {
@@ -132,8 +144,9 @@ Result<void> supervise_restarts(fuse::RestartState& state, const std::function<v
     }
     set_thread_name("capfs-restart");
     on_forked();
-    supervisor.wait_for_crash(daemon_id, generation);
+    if (!supervisor.wait_for_crash(daemon_id, generation)) continue;
     ++state.crash_count;
+    generation = ++state.generation;
   }
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != state.supervisor_id) _exit(EXIT_FAILURE);

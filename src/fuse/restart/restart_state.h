@@ -168,7 +168,7 @@ struct RestartState {
   // Counts the daemons, from 1.
   std::atomic<uint64_t> generation;
   std::atomic<uint64_t> crash_count;
-  // That of the current daemon, or 0.
+  // That of the current daemon, or 0. While the daemon forks it, the daemon's negated ID.
   std::atomic<pid_t> watchdog_id;
   // The last daemon whose watchdog has finished the Handover.
   std::atomic<uint64_t> handed_over_generation;

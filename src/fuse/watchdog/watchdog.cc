@@ -68,9 +68,14 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
   watchdog->forwarding_socket_ = FileDescriptor(sockets[0]);
   const FileDescriptor child_socket(sockets[1]);
   const pid_t daemon_id = getpid();
+  restart->watchdog_id = -daemon_id;
   watchdog->process_id_ = fork_without_log_thread();
   if (watchdog->process_id_ < 0) return make_system_error(errno, "cannot fork the watchdog");
   if (watchdog->process_id_ == 0) {
+    // If the daemon has died meanwhile, the supervisor may have started another one in its place.
+    if (pid_t expected_id = -daemon_id;
+        !restart->watchdog_id.compare_exchange_strong(expected_id, getpid()))
+      _exit(EXIT_SUCCESS);
     run_watchdog_process({.state = watchdog->state_,
                           .daemon_id = daemon_id,
                           .device = device,
@@ -84,7 +89,6 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(int device, const KernelMount&
                           .restart = restart,
                           .pins = pins});
   }
-  restart->watchdog_id = watchdog->process_id_;
   watchdog->state_->exit_detector.watch_current_thread();
   while (!watchdog->state_->is_ready) {
     if (waitpid(watchdog->process_id_, nullptr, WNOHANG) != 0) {
