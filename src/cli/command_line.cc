@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cstdio>
 #include <iostream>
+#include <span>
 #include <utility>
 
 #include "base/text.h"
@@ -39,6 +40,17 @@ int report_usage_error(const CLI::App& root, std::string cause) {
   }
   fmt::print(stderr, "capfs: {}\nRun '{} --help' for the usage.\n", cause, command_name);
   return kUsageExitStatus;
+}
+
+// CLI11 parses `--NAME=` as `--NAME`, which sets a flag, or takes the next argument as the value.
+void reject_empty_values(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(escape_bytes(argument.substr(0, argument.size() - 1)),
+                                 "the value is empty");
+    }
+  }
 }
 
 // Returns the exit status of a command that has succeeded, which is 1 if its output was lost.
@@ -187,6 +199,7 @@ int run_command_line(int argument_count, char** arguments, void (*add_commands)(
   root.set_version_flag("--version", "capfs " CAPFS_VERSION);
   add_commands(Command(root));
   try {
+    reject_empty_values({arguments, static_cast<size_t>(argument_count)});
     root.parse(argument_count, arguments);
     return finish_output();
   } catch (const CLI::Success& request) {

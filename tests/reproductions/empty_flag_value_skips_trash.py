@@ -4,7 +4,6 @@
 A script passes `--no-trash=$VARIABLE` to `capfs expire` with an unset variable.
 Correct: the file stays, or is restorable. WITHOUT_TRIGGER=1 passes `--no-trash=false`.
 """
-# Expected failure: KB726
 import time
 
 from harness import CAPFS, compare_values, describe_content, describe_exit, run_command, run_reproduction, write_synced
