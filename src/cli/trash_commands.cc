@@ -58,7 +58,7 @@ std::string get_id(const proto::DirectoryEntry& entry) {
 }
 
 bool is_absent(const Path& path) {
-  struct stat status{};
+  struct stat status {};
   return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
 }
 
@@ -213,26 +213,11 @@ Result<void> restore_version(const Selection& selection, const TrashOptions& opt
   return parent.restore_entries(restores, totals);
 }
 
-// Returns the process key of the last removal. A program may have removed its journal after the
-// removal that is to be undone, so a temporary file counts only if the period has nothing else.
-uint64_t find_last_remover(const std::vector<EntryGroup>& groups, uint64_t earliest_removal_ns) {
-  std::tuple<bool, uint64_t, uint64_t> last_removal;
-  for (const EntryGroup& group : groups) {
-    for (const proto::DirectoryEntry& entry : group.entries) {
-      const uint64_t removal_ns = get_removal_time_ns(entry.name());
-      if (removal_ns < earliest_removal_ns) continue;
-      last_removal = std::max(last_removal,
-                              {!is_temporary_file(entry), removal_ns, entry.trash().process_key()});
-    }
-  }
-  return std::get<2>(last_removal);
-}
-
 // Restores the newest version of each absent name, by default only of those that the last removing
 // process took.
 Result<void> restore_descendants(const Selection& selection, const TrashOptions& options,
                                  proto::TrashCommandResult& totals) {
-  uint64_t last_removal_ns = 0;
+  std::pair<uint64_t, uint64_t> last_removal;  // Its time and its process key.
   std::vector<EntryGroup> groups;
   for (const EntryGroup& group : selection.descendants) {
     Entries& newest_entries = groups.emplace_back(group.directory_path).entries;
@@ -242,12 +227,15 @@ Result<void> restore_descendants(const Selection& selection, const TrashOptions&
           entry->trash().state() != TrashRecord::PURGING &&
           is_absent(get_original_path(group, *entry))) {
         newest_entries.push_back(*entry);
-        last_removal_ns = std::max(last_removal_ns, get_removal_time_ns(entry->name()));
+        // A program may have removed its journal after the removal that is to be undone.
+        if (is_temporary_file(*entry) && !options.window) continue;
+        last_removal = std::max(last_removal,
+                                {get_removal_time_ns(entry->name()), entry->trash().process_key()});
       }
     }
   }
+  const auto [last_removal_ns, process_key] = last_removal;
   const proto::TrashCommand::Restores period = make_restores(last_removal_ns, options);
-  const uint64_t process_key = find_last_remover(groups, period.earliest_removal_ns());
   for (const EntryGroup& group : groups) {
     proto::TrashCommand::Restores restores = period;
     for (const proto::DirectoryEntry& entry : group.entries) {
@@ -262,6 +250,12 @@ Result<void> restore_descendants(const Selection& selection, const TrashOptions&
     CAPFS_RETURN_IF_ERROR(directory.restore_entries(restores, totals));
   }
   if (totals.restored_count() > 0) return {};
+  if (totals.skipped_count() > 0) {
+    return make_error(ErrorCode::kNotFound,
+                      "the trash has only temporary files below {}, such as journals; to restore "
+                      "one, name its path",
+                      quote_path(selection.path));
+  }
   return make_error(ErrorCode::kNotFound, "the trash has no absent name below {}",
                     quote_path(selection.path));
 }

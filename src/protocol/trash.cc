@@ -30,7 +30,7 @@ bool is_temporary_file(const proto::DirectoryEntry& entry) {
 
 bool is_same_removal(const proto::DirectoryEntry& entry, uint64_t process_key) {
   return ((entry.trash().process_key() ^ process_key) & ~kUnlistedRemovalBit) == 0 &&
-         (!is_temporary_file(entry) || (process_key & kUnlistedRemovalBit) != 0);
+         !is_temporary_file(entry);
 }
 
 uint64_t get_due_time_ns(const proto::DirectoryEntry& entry) {

@@ -5,7 +5,6 @@ A directory has an SQLite database with three committed rows. `rm -rf` takes ano
 of the directory runs twice. Correct: the database keeps its rows. WITHOUT_TRIGGER=1 runs the command once.
 With CASE=old, the command runs once, but the `rm` was over an hour before the last commit.
 """
-# Expected failure: KB727
 # Variant: CASE=old
 import contextlib
 import os

@@ -6,7 +6,6 @@ have all three rows. One thread lists the directory and another one removes its 
 With CASE=listing, one thread does both, and `ls` lists the directory during the removal.
 With CASE=commit, one thread begins the last transaction and another one commits it. WITHOUT_TRIGGER=1 uses one thread.
 """
-# Expected failure: KB720
 # Variant: CASE=listing
 # Variant: CASE=commit
 import concurrent.futures

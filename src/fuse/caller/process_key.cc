@@ -30,4 +30,9 @@ uint64_t read_process_key(uint32_t thread_id) {
   return std::hash<std::string>()(fmt::format("{}/{}/{}", kBootId, process_id, start_time));
 }
 
+bool is_same_process(uint32_t thread_id, uint32_t other_thread_id) {
+  return can_inspect_thread(thread_id, geteuid()) &&
+         access(fmt::format("/proc/{}/task/{}", thread_id, other_thread_id).c_str(), F_OK) == 0;
+}
+
 }  // namespace capfs::fuse

@@ -40,21 +40,21 @@ HandlerTask TrashHandlers::run_command(Request* request, InodeId directory_id, u
 
 Task<bool> TrashHandlers::is_unlisted(uint32_t thread_id,
                                       const proto::RemoveOperation* operation) const {
+  if (operation->is_directory()) co_return false;
   // The kernel has just resolved the name, so this is usually cached.
   const Result<EntryResult> entry =
       co_await context_.client.look_up(operation->parent_id(), operation->name());
   if (!entry || !entry->attributes) co_return false;
-  const InodeId inode_id = entry->attributes->inode_id();
-  if (operation->is_directory()) {
-    co_return std::ranges::none_of(context_.nodes.get_inode_nodes(inode_id), [&](const auto& node) {
-      return node->last_listing_thread_id == thread_id;
-    });
-  }
-  const NodePointer file = context_.nodes.find_file_node(inode_id);
-  if (!file || file->creator_thread_id != thread_id) co_return false;
-  co_return std::ranges::all_of(
+  const NodePointer file = context_.nodes.find_file_node(entry->attributes->inode_id());
+  if (!file || !file->creator_thread_id) co_return false;
+  const bool was_listed = std::ranges::any_of(
       context_.nodes.get_inode_nodes(operation->parent_id()),
-      [&](const auto& parent) { return parent->last_listing_time < file->creation_time; });
+      [&](const auto& parent) { return parent->last_listing_time >= file->creation_time; });
+  if (was_listed) co_return false;
+  if (file->creator_thread_id == thread_id) co_return true;
+  co_return co_await run_offloaded(
+      context_.loop, WorkKind::kCompute,
+      std::bind_front(is_same_process, thread_id, *file->creator_thread_id));
 }
 
 Task<> TrashHandlers::apply_announcement(const Request* request,
