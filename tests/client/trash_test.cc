@@ -350,7 +350,26 @@ TEST_F(TrashTest, ShortageOfAMinutePurgesOnlyTheOldestEntriesWithoutARetention) 
   set_data_disk_conditions({.capacity_bytes = kMiB});
   get_world().advance_time(300s);
   EXPECT_EQ(count_entries(), (std::vector<size_t>{1, 0, 1}));
-  check_shards();
+  EXPECT_EQ(count_linked_inodes(), 4) << "the two remaining trees, with one file each";
+}
+
+TEST_F(TrashTest, PurgedFileThatIsOpenCountsAgainstTheShortage) {
+  std::vector<FileHandle> handles;
+  for (const std::string path : {"/1/oldest", "/2/newer", "/3/newest"}) {
+    add_directory(path, 0);
+    save_file(get_writer(), path + "/file", generate_bytes(2 * kMiB));
+    handles.push_back(open_file(get_reader(), path + "/file", false));
+    ASSERT_OK(get_writer().run(remove_tree(get_writer(), path)));
+  }
+  // Nothing is available, so far less than one file is missing.
+  set_data_disk_conditions({.capacity_bytes = kMiB});
+  get_world().advance_time(220s);
+  EXPECT_TRUE(list_trash("/1").empty());
+  EXPECT_EQ(count_linked_inodes(), 4);
+
+  for (const FileHandle& handle : handles) get_reader().get_client().close(handle);
+  get_world().advance_time(220s);
+  EXPECT_EQ(count_linked_inodes(), 0);
 }
 
 TEST_F(TrashTest, TreeWithAProtectedEntryStaysIntact) {

@@ -4,7 +4,6 @@
 The trash has three images of 16 MiB, and about 4 MiB are missing. A job still has the two oldest images open, so their purge
 frees nothing. Correct: at most one entry is purged. With WITHOUT_TRIGGER=1, no image is open.
 """
-# Expected failure: KB725
 # Slow: the shortage lasts for minutes
 import os
 import time

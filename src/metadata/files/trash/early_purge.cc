@@ -59,6 +59,11 @@ Task<Result<proto::PurgeEarlyResponse>> TrashPurger::serve_early_purge(
 Task<Result<proto::ListEarlyPurgesResponse>> TrashPurger::list_candidates(
     proto::ListEarlyPurgesRequest request) {
   proto::ListEarlyPurgesResponse response;
+  if (request.after_position().empty()) {
+    // Their last close frees these bytes, so no further entry goes for the same shortage.
+    CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t orphan_bytes, co_await eraser_.measure_orphans());
+    response.set_purging_bytes(orphan_bytes);
+  }
   std::vector<PlannedEntry> entries;
   size_t scanned_count = 0;
   const auto add_entry = [&](InodeId parent_id, const proto::DirectoryEntry& entry) {

@@ -171,6 +171,22 @@ Task<> EntryEraser::erase_files(std::vector<PlannedEntry> files) {
     if (!batch->empty()) erasures.push_back(erase_under_one_lock(std::move(*batch)));
   }
   co_await wait_for_all(context_.get_loop(), std::move(erasures));
+  orphan_ids_.merge(batched_ids);
+  std::erase_if(orphan_ids_,
+                [this](InodeId inode_id) { return !state_.get_namespace().is_orphan(inode_id); });
+}
+
+Task<Result<uint64_t>> EntryEraser::measure_orphans() {
+  uint64_t total_bytes = 0;
+  // An erasure may change the set meanwhile.
+  const std::set<InodeId> inode_ids = orphan_ids_;
+  for (const InodeId inode_id : inode_ids) {
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const uint64_t byte_count,
+        co_await surveyor_.measure_file(inode_id, proto::SurveyOptions::EXCLUSIVE_BYTES));
+    total_bytes += byte_count;
+  }
+  co_return total_bytes;
 }
 
 Task<> EntryEraser::erase_under_one_lock(std::vector<PlannedEntry> files) {

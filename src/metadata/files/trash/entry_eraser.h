@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "metadata/access/record_reader.h"
 #include "metadata/files/transactions/transaction_coordinator.h"
@@ -26,6 +27,8 @@ class EntryEraser {
   Task<> erase_files(std::vector<PlannedEntry> files);
   Task<Result<void>> run_operation(proto::TrashOperation operation);
   TrashSurveyor& get_surveyor() { return surveyor_; }
+  // Returns the bytes of the erased files that clients still have open.
+  Task<Result<uint64_t>> measure_orphans();
 
  private:
   // The work for a request, which its repetitions share.
@@ -52,6 +55,7 @@ class EntryEraser {
   TransactionCoordinator& coordinator_;
   RecordReader records_;
   TrashSurveyor surveyor_;
+  std::set<InodeId> orphan_ids_;  // Erased files that were pinned after the last erasure.
   Counter& erased_count_;
   Semaphore lock_slots_;
   Semaphore transaction_slots_;

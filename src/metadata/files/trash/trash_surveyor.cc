@@ -71,7 +71,7 @@ Task<Result<uint64_t>> TrashSurveyor::measure_file(InodeId inode_id,
   const auto measure_inode = [&](const Result<proto::Attributes>& file) -> Result<uint64_t> {
     if (has_error(file, ErrorCode::kStaleInode)) return 0;
     CAPFS_RETURN_IF_ERROR(file);
-    if (file->link_count() != 1) return 0;
+    if (file->link_count() > 1) return 0;
     if (!is_local || measure == SurveyOptions::ALLOCATED_BYTES) return file->allocated_bytes();
     return estimate_exclusive_bytes(state_.get_namespace(), *file);
   };
