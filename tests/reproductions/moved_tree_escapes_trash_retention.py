@@ -15,6 +15,7 @@ from support_trash import list_trash
 
 # The scan takes several log entries for each level.
 TREE_DEPTH = 150
+MAX_ATTEMPT_COUNT = 10
 
 
 def check_behavior(cluster: Cluster) -> Result:
@@ -30,17 +31,20 @@ def check_behavior(cluster: Cluster) -> Result:
         return "trash-retention" in run_command(CAPFS, "policy", "get", releases / "version-1/bin").stdout
 
     # The servers pass the retention down in the background.
-    require_condition(wait_until(has_retention, 60), "the retention has not reached the subdirectory")
+    if not wait_until(has_retention, 60):
+        return Result(False, "the subdirectory inherits the retention", "no retention after timeout=60s")
     run_command("rm", "-r", releases / "version-1")
     run_command(CAPFS, "trash", "restore", releases / "version-1")
     return compare_values("intact", describe_content(cluster.mounts[1] / "releases/version-1/bin/program", b"content"))
 
 
-def check_paused_scan(cluster: Cluster) -> Result:
+def try_paused_scan(cluster: Cluster, attempt_index: int) -> Result | None:
+    """Returns None if the scan has reached the bottom before the pause."""
     mount = cluster.mounts[0]
     leader_names = [shard["leader"] for shard in query_json(cluster, "status")["shards"]]
     require_condition(len(set(leader_names)) == 2, f"leader_names={leader_names}")
-    releases, scratch, staging = (make_directory_on_shard(mount, name, 0) for name in ("releases", "scratch", "staging"))
+    releases, scratch, staging = (make_directory_on_shard(mount, f"{name}-{attempt_index}", 0)
+                                  for name in ("releases", "scratch", "staging"))
     run_command(CAPFS, "policy", "set", releases, "--trash-retention", "7d")
     middle = staging.joinpath(*["d"] * TREE_DEPTH)
     middle.mkdir(parents=True)
@@ -52,7 +56,8 @@ def check_paused_scan(cluster: Cluster) -> Result:
     cluster.send_signal(leader_names[1], signal.SIGSTOP)
     try:
         policy = run_command(CAPFS, "policy", "get", f"/proc/self/fd/{descriptor}", pass_fds=[descriptor]).stdout
-        print(f"is_scan_paused={'trash-retention' not in policy}")
+        if "trash-retention" in policy:
+            return None
         os.unlink("program", dir_fd=descriptor)
         (scratch / "temporary").unlink()
     finally:
@@ -62,6 +67,13 @@ def check_paused_scan(cluster: Cluster) -> Result:
                              all(row["expires"] > row["removed"] for row in list_trash(bottom)), 60)
     run_command(CAPFS, "trash", "restore", bottom / "program", check=False)
     return compare_values((True, "intact"), (is_reviewed, describe_content(bottom / "program", b"content")))
+
+
+def check_paused_scan(cluster: Cluster) -> Result:
+    results = (try_paused_scan(cluster, index) for index in range(MAX_ATTEMPT_COUNT))
+    result = next((result for result in results if result is not None), None)
+    require_condition(result is not None, f"the scan preceded the pause in each of attempt_count={MAX_ATTEMPT_COUNT}")
+    return result
 
 
 if os.environ.get("CASE") == "paused":
