@@ -46,6 +46,9 @@ TEST(PlacementTest, FullServerThatIsAloneInItsDomainRefusesNoWrite) {
     }
   }
   EXPECT_TRUE(is_full());
+  for (const WrittenChunk& chunk : cluster.write_chunks(20, kChunkSize)) {
+    EXPECT_EQ(cluster.count_replicas(chunk), 3);
+  }
   EXPECT_TRUE(cluster.get_status().is_writable());
 }
 

@@ -15,6 +15,7 @@ constexpr int kMaxRecipeCount = 4;
 // For the cache reads of all recipes of one chunk.
 constexpr Duration kRecipeReadTimeout = 1s;
 constexpr Duration kSlowRestoreDuration = 100ms;
+constexpr size_t kMaxSlowRestoreCount = 32;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMaxNoSpaceRetryDelay = 1s;
 constexpr Duration kStallTimeout = 1s;
@@ -225,8 +226,8 @@ Task<> ChunkUploader::spill_chunk(DirtyChunk* chunk, ChunkSlice* slice) {
 
 Task<Result<ChunkSlice>> ChunkUploader::restore_chunk(SpilledChunk* chunk, Semaphore* slots,
                                                       Semaphore::Permit* slot) {
-  // No further read starts meanwhile, which bounds the memory of restored chunks without a slot.
-  while (slow_restore_count_ > 0) {
+  // This bounds the memory of restored chunks without a slot.
+  while (slow_restore_count_ >= kMaxSlowRestoreCount) {
     slot->reset();
     co_await slow_restores_ended_.wait();
     *slot = co_await slots->acquire();
@@ -240,7 +241,7 @@ Task<Result<ChunkSlice>> ChunkUploader::restore_chunk(SpilledChunk* chunk, Semap
   timer.cancel_all();
   if (!*slot) {
     *slot = co_await slots->acquire();
-    if (--slow_restore_count_ == 0) slow_restores_ended_.notify_all();
+    if (slow_restore_count_-- == kMaxSlowRestoreCount) slow_restores_ended_.notify_all();
   }
   co_return slice;
 }

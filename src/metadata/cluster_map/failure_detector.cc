@@ -133,11 +133,12 @@ Duration FailureDetector::get_down_duration(const Server& server) const {
   return server.down_since ? loop_.get_time() - *server.down_since : 0ns;
 }
 
-Duration FailureDetector::get_common_latency() const {
+Duration FailureDetector::get_common_latency(bool is_peak) const {
   std::vector<Duration> latencies;
   for (const Server& server : servers_) {
     if (server.response && !server.is_unresponsive) {
-      latencies.push_back(server.latency.get_peak(loop_.get_time()));
+      latencies.push_back(is_peak ? server.latency.get_peak(loop_.get_time())
+                                  : server.last_latency);
     }
   }
   if (latencies.empty()) return 0ns;
@@ -164,15 +165,17 @@ void FailureDetector::detect_overload() {
 Duration FailureDetector::get_heartbeat_timeout() const {
   const Duration max_timeout = kOverloadTimeoutFactor * options_.heartbeat_timeout;
   if (loop_.get_time() < overload_end_time_) return max_timeout;
-  return std::clamp(kCommonLatencyFactor * get_common_latency(), options_.heartbeat_timeout,
-                    max_timeout);
+  return std::clamp(kCommonLatencyFactor * get_common_latency(/*is_peak=*/true),
+                    options_.heartbeat_timeout, max_timeout);
 }
 
 Duration FailureDetector::get_suspect_timeout(const Server& server) const {
   const Duration own_timeout = std::min(
       kMinSuspectTimeout + (2 * server.latency.get_peak(loop_.get_time())), kMaxSuspectTimeout);
   const Duration busy_delay = server.response ? server.response->busy_delay_ms() * 1ms : 0ms;
-  return std::max(own_timeout, kMinSuspectTimeout + (kCommonLatencyFactor * get_common_latency())) +
+  // A peak may be that of an outage which has ended.
+  return std::max(own_timeout, kMinSuspectTimeout +
+                                   (kCommonLatencyFactor * get_common_latency(/*is_peak=*/false))) +
          std::min(busy_delay, kMaxBusyExtension);
 }
 
@@ -375,7 +378,8 @@ Task<> FailureDetector::send_heartbeat(ServerIndex server_index) {
   if (has_returned) server.responsive_since = server.response_time;
   // The latencies during an outage say nothing about the load.
   if (send_time >= server.responsive_since) {
-    server.latency.record_sample(server.response_time - send_time, server.response_time);
+    server.last_latency = server.response_time - send_time;
+    server.latency.record_sample(server.last_latency, server.response_time);
   }
   server.slowness.record_transferred_bytes(server.response_time, response.transferred_bytes());
   server.response_sequence = sequence;
@@ -397,11 +401,12 @@ Task<> FailureDetector::test_suspect(ServerIndex server_index) {
     tasks_.spawn(send_heartbeat(server_index));
   }
   const uint64_t mark = suspect_poll_mark_;
-  // The other servers' responses to this poll may raise the timeout.
+  // The other servers' responses to this poll may change the timeout.
   TimePoint deadline = start_time;
   while (server.response_sequence == initial_sequence &&
          deadline < start_time + get_suspect_timeout(server)) {
-    deadline = start_time + get_suspect_timeout(server);
+    deadline =
+        std::min(start_time + get_suspect_timeout(server), loop_.get_time() + kMinSuspectTimeout);
     co_await sleep_for(loop_, deadline - loop_.get_time());
   }
   // If this loop is late, the response may be in its queue.

@@ -43,6 +43,7 @@ class FailureDetector {
     TimePoint response_time;  // Initially the start of the term.
     TimePoint responsive_since;
     DecayingPeak latency{/*half_life=*/3s};  // Of the heartbeats.
+    Duration last_latency{};
     int consecutive_failure_count = 0;
     bool is_unresponsive = false;
     bool is_refusing = false;  // The last heartbeat failed quickly, as when the process is gone.
@@ -65,8 +66,8 @@ class FailureDetector {
   // True if the members that are down need not be sources for `report`.
   bool can_omit_down_members(const proto::CopysetReport& report) const;
   Duration get_down_duration(const Server& server) const;
-  // The median of the recent heartbeat latencies of the servers that answer.
-  Duration get_common_latency() const;
+  // The median heartbeat latency of the servers that answer: of their peaks, or their last ones.
+  Duration get_common_latency(bool is_peak) const;
   void detect_overload();
   Duration get_heartbeat_timeout() const;
   Duration get_suspect_timeout(const Server& server) const;
