@@ -253,6 +253,22 @@ TEST_F(DataOverloadTest, WindowsKeepThePacketQueuesShort) {
   run_load(5 * kCapacity, 15s);
 }
 
+TEST(DataOutageTest, EndedOutageDoesNotExtendTheSuspectTimeout) {
+  constexpr size_t kCount = 4;
+  DataCluster cluster({.data_server_count = kCount, .map_options = {}});
+  sim::World& world = cluster.get_world();
+  cluster.write_chunks(20, kKiB);
+  for (size_t index = 0; index < kCount; ++index) cluster.get_host(index).pause_processes();
+  world.advance_time(1400ms);
+  for (size_t index = 0; index < kCount; ++index) cluster.get_host(index).resume_processes();
+  world.advance_time(1s);
+  cluster.get_host(0).cut_power();
+  const Duration start_time = world.get_time();
+  cluster.write_chunks(20, kKiB);
+  EXPECT_FALSE(cluster.get_map().servers(0).is_up());
+  EXPECT_LE((world.get_time() - start_time) / 1ms, 1500);
+}
+
 TEST(AbandonedReadTest, ServerDropsTheQueuedReadsOfACallerThatHasGivenUp) {
   constexpr int kReadCount = 200;
   DataCluster cluster({.data_server_count = 1, .replica_count = 1});

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-# Expected failure: KB610
+# Expected failure: KB610 (race)
 # Slow: it fills the metadata store
 """O4, F2, O14: `status` succeeds only if the replicas have caught up, so a rolling restart by it causes no outage.
 
 A table read of the metadata servers takes 5 ms, and 5,500 changes follow the last snapshot. Each follower is
 restarted, and both `status` and `server ok-to-stop` succeed before the next step.
-The leader then gets SIGTERM, and a create must finish within 10 s.
+No replica may then lag by 100 entries. The leader gets SIGTERM, and a create must finish within 10 s.
+A snapshot after the changes leaves nothing to replay, so some runs do not show the fault.
 WITHOUT_TRIGGER=1 also waits until each `applied_index` has reached the `commit_index`.
 """
 import os
@@ -53,14 +54,16 @@ def check_behavior(cluster: Cluster) -> Result:
     if os.environ.get("WITHOUT_TRIGGER"):
         require_condition(wait_until(lambda: max(get_apply_lags(cluster).values()) < 10, 90), "the replay takes 90 s")
     run_command(CAPFS, "server", "ok-to-stop", leader, "--wait", "--cluster", cluster.cluster_file)
-    print(f"is_healthy={cluster.is_healthy()} unapplied_entry_counts={get_apply_lags(cluster)}",
+    apply_lags = get_apply_lags(cluster)
+    print(f"is_healthy={cluster.is_healthy()} unapplied_entry_counts={apply_lags}",
           f"tolerated_failure_count={get_status(cluster)['metadata']['tolerated_failure_count']}")
     cluster.stop_process(leader)
     start_time = time.monotonic()
     outcome = ChildCall((cluster.mounts[1] / "probe").touch).wait_for_outcome(10)
     duration = time.monotonic() - start_time
     trigger_file.unlink()
-    return Result(outcome is None, "a create within 10 s", f"{outcome or 'ok'} after {duration:.1f} s")
+    return Result(outcome is None or max(apply_lags.values()) >= 100, "no lag, and a create within 10 s",
+                  f"{apply_lags}, and {outcome or 'ok'} after {duration:.1f} s")
 
 
 run_reproduction(check_behavior, "--shards", "1", timeout_seconds=700)
