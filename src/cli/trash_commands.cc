@@ -58,7 +58,7 @@ std::string get_id(const proto::DirectoryEntry& entry) {
 }
 
 bool is_absent(const Path& path) {
-  struct stat status {};
+  struct stat status{};
   return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
 }
 
@@ -249,7 +249,7 @@ Result<void> restore_descendants(const Selection& selection, const TrashOptions&
     CAPFS_ASSIGN_OR_RETURN(const auto directory, TrashDirectory::open(group.directory_path));
     CAPFS_RETURN_IF_ERROR(directory.restore_entries(restores, totals));
   }
-  if (totals.restored_count() > 0) return {};
+  if (totals.restored_count() > 0 || !totals.entries().empty()) return {};
   if (totals.skipped_count() > 0) {
     return make_error(ErrorCode::kNotFound,
                       "the trash has only temporary files below {}, such as journals; to restore "
@@ -275,7 +275,13 @@ Result<void> run_restore(const TrashOptions& options) {
                "too, repeat the command with --within 1h.\n",
                totals.skipped_count());
   }
-  return {};
+  if (totals.entries().empty()) return {};
+  for (const proto::DirectoryEntry& refused : totals.entries()) {
+    fmt::print(stderr, "capfs: cannot restore {}: Permission denied\n", quote_path(refused.name()));
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the refused entries stay in the trash, and `capfs trash list` shows them all; "
+                    "restore them on a mount whose certificate has no restriction");
 }
 
 // Returns the entries of `group` that the servers have refused to purge.

@@ -73,6 +73,9 @@ Result<void> TrashDirectory::restore_entries(const proto::TrashCommand::Restores
     CAPFS_RETURN_IF_ERROR(result);
     totals.set_restored_count(totals.restored_count() + result->restored_count());
     totals.set_skipped_count(totals.skipped_count() + result->skipped_count());
+    for (const proto::DirectoryEntry& refused : result->entries()) {
+      totals.add_entries()->set_name((path_ / refused.name()).native());
+    }
   }
   return {};
 }

@@ -25,7 +25,8 @@ class TrashDirectory {
   // newest is the last.
   Result<std::vector<proto::DirectoryEntry>> list_entries(
       const std::optional<std::string>& name) const;
-  // Adds to the counts of `totals`, which include the entries in emptied directories.
+  // Adds to the counts of `totals`, which include the entries in emptied directories, and adds the
+  // paths of refused entries as the names of its `entries`.
   Result<void> restore_entries(const proto::TrashCommand::Restores& restores,
                                proto::TrashCommandResult& totals) const;
   // Makes the servers purge the entries soon.

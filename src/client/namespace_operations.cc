@@ -3,10 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/read/remote_lookup.h"
+#include "client/trash_position.h"
 #include "client/write/commit.h"
 #include "protocol/entry_name.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/trash.h"
 
 namespace capfs {
 namespace {
@@ -529,8 +531,21 @@ Task<Result<proto::ReadDirectoryResponse>> NamespaceOperations::query_directory(
 Task<Result<void>> NamespaceOperations::change_trash(proto::TrashOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer parent, inodes_.get_inode(operation.parent_id()));
   proto::SessionRequest request;
-  *request.mutable_trash() = std::move(operation);
-  CAPFS_CO_RETURN_IF_ERROR(co_await execute_change(parent, std::move(request), {}));
+  *request.mutable_trash() = operation;
+  Result<proto::OperationReply> reply = co_await execute_change(parent, request, {});
+  if (has_error(reply, ErrorCode::kNotPermitted) && is_trash_name(operation.name())) {
+    // The shard knows only some links of the file, and the request does not name its inode.
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const DirectoryPage page,
+        co_await read_trash(parent->id, make_preceding_name(operation.name())));
+    const InodePointer file =
+        page.entries.empty() ? nullptr : inodes_.find_inode(page.entries.front().inode_id());
+    if (file && !file->link_hints.empty()) {
+      request.mutable_link_hints()->Add(file->link_hints.rbegin(), file->link_hints.rend());
+      reply = co_await execute_change(parent, std::move(request), {});
+    }
+  }
+  CAPFS_CO_RETURN_IF_ERROR(reply);
   co_return Result<void>();
 }
 

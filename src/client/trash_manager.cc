@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/text.h"
+#include "client/trash_position.h"
 #include "protocol/caller_access.h"
 #include "protocol/trash.h"
 
@@ -11,6 +12,9 @@ namespace capfs {
 namespace {
 
 constexpr uint64_t kMaxConcurrentChangeCount = 128;
+// With these limits, the refusals fit into one reply.
+constexpr size_t kMaxRefusedPathCount = 12;
+constexpr size_t kMaxRefusedPathSize = kKiB;
 
 // Makes the shard repeat check_write_access().
 void set_caller(const proto::Remover& user, proto::TrashOperation& operation) {
@@ -63,7 +67,8 @@ TrashManager::TrashManager(EventLoop& loop, Client& client, proto::Remover user,
       client_(client),
       user_(std::move(user)),
       directory_id_(directory_id),
-      slots_(loop, kMaxConcurrentChangeCount) {}
+      slots_(loop, kMaxConcurrentChangeCount),
+      link_finder_(loop, client, directory_id) {}
 
 bool TrashManager::is_visible(const proto::DirectoryEntry& entry) const {
   return is_visible_to_user(entry.trash(), user_);
@@ -96,11 +101,9 @@ Task<Result<proto::TrashCommandResult>> TrashManager::list_entries(std::string a
 
 Task<Result<proto::DirectoryEntry>> TrashManager::find_entry(std::string trash_name) {
   if (is_trash_name(trash_name)) {
-    // No other entry is between these two names.
-    std::string after_name = trash_name;
-    --after_name.back();
-    CAPFS_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
-                              co_await client_.read_trash(directory_id_, std::move(after_name)));
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const DirectoryPage page,
+        co_await client_.read_trash(directory_id_, make_preceding_name(trash_name)));
     if (!page.entries.empty() && page.entries.front().name() == trash_name &&
         is_visible(page.entries.front())) {
       co_return page.entries.front();
@@ -123,19 +126,21 @@ Task<Result<proto::TrashCommandResult>> TrashManager::restore_entries(
   proto::TrashCommandResult result;
   result.set_restored_count(restored_count_);
   result.set_skipped_count(skipped_count_);
+  for (const std::string& path : refused_paths_) result.add_entries()->set_name(path);
   co_return result;
 }
 
 Task<Result<void>> TrashManager::restore_named_entry(proto::TrashCommand::Restore restore) {
   CAPFS_CO_ASSIGN_OR_RETURN(proto::DirectoryEntry entry, co_await find_entry(restore.trash_name()));
-  co_return co_await restore_entry(directory_id_, std::move(entry), restore.restored_name());
+  co_return co_await restore_entry(directory_id_, std::move(entry), restore.restored_name(), "");
 }
 
 Task<Result<void>> TrashManager::restore_entry(InodeId parent_id, proto::DirectoryEntry entry,
-                                               std::string name) {
+                                               std::string name, std::string parent_path) {
+  const std::string path = (parent_path + name).substr(0, kMaxRefusedPathSize);
   if (S_ISDIR(entry.type()) && !entry.trash().is_tree() &&
       entry.trash().state() != proto::TrashRecord::PURGING) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await restore_children(entry));
+    CAPFS_CO_RETURN_IF_ERROR(co_await restore_children(entry, path + "/"));
   }
   proto::TrashOperation operation;
   operation.set_action(proto::TrashOperation::RESTORE);
@@ -144,18 +149,32 @@ Task<Result<void>> TrashManager::restore_entry(InodeId parent_id, proto::Directo
   operation.set_restored_name(std::move(name));
   // The content of a directory returns with it, as in a rename.
   if (parent_id == directory_id_) set_caller(user_, operation);
-  CAPFS_CO_RETURN_IF_ERROR(co_await client_.change_trash(std::move(operation)));
+  Result<void> result = co_await client_.change_trash(operation);
+  if (has_error(result, ErrorCode::kNotPermitted) && !S_ISDIR(entry.type())) {
+    // The shard needs a hint for a link in the certificate's subtree.
+    const bool has_link = co_await link_finder_.look_up_link(entry.inode_id());
+    if (has_link) result = co_await client_.change_trash(std::move(operation));
+  }
+  if (has_error(result, ErrorCode::kPermissionDenied) ||
+      has_error(result, ErrorCode::kNotPermitted)) {
+    if (refused_paths_.size() < kMaxRefusedPathCount) refused_paths_.push_back(path);
+    co_return {};
+  }
+  CAPFS_CO_RETURN_IF_ERROR(result);
   ++restored_count_;
   co_return {};
 }
 
-Task<Result<void>> TrashManager::restore_child(InodeId parent_id, proto::DirectoryEntry entry) {
+Task<Result<void>> TrashManager::restore_child(InodeId parent_id, proto::DirectoryEntry entry,
+                                               std::string parent_path) {
   std::string name(get_original_name(entry.name()));
-  const Result<void> result = co_await restore_entry(parent_id, std::move(entry), std::move(name));
+  const Result<void> result =
+      co_await restore_entry(parent_id, std::move(entry), std::move(name), std::move(parent_path));
   co_return has_error(result, ErrorCode::kAlreadyExists) ? Result<void>() : result;
 }
 
-Task<Result<void>> TrashManager::restore_children(proto::DirectoryEntry directory) {
+Task<Result<void>> TrashManager::restore_children(proto::DirectoryEntry directory,
+                                                  std::string path) {
   TaskGroup group(loop_, slots_);
   proto::SetAttributesOperation time_change;
   time_change.set_inode_id(directory.inode_id());
@@ -191,7 +210,7 @@ Task<Result<void>> TrashManager::restore_children(proto::DirectoryEntry director
         *time_change.mutable_modification_time() = record.parent_modification_time();
       }
       const Result<void> progress =
-          co_await group.add_task(restore_child(directory.inode_id(), entry));
+          co_await group.add_task(restore_child(directory.inode_id(), entry, path));
       if (!progress) co_return co_await group.wait_for_tasks();
     }
     entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(decided_count));

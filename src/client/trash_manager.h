@@ -2,6 +2,7 @@
 
 #include "base/async.h"
 #include "client/client.h"
+#include "client/link_finder.h"
 #include "protocol/trash.pb.h"
 
 namespace capfs {
@@ -16,7 +17,8 @@ class TrashManager {
   // The serialized result has at most about `max_bytes`.
   Task<Result<proto::TrashCommandResult>> list_entries(std::string after_name, size_t max_bytes);
   // A directory becomes visible only after its content, so a repetition resumes an interrupted
-  // call.
+  // call. An entry that a shard refuses stays in the trash. The result's `entries` are the first of
+  // those, and the name of each is its path below the directory.
   Task<Result<proto::TrashCommandResult>> restore_entries(proto::TrashCommand::Restores restores);
   // Ends the retention. The servers purge the entries later.
   Task<Result<void>> expire_entries(proto::TrashCommand::Purges purges);
@@ -30,12 +32,13 @@ class TrashManager {
   // Fails with kNotFound unless the entry is visible.
   Task<Result<proto::DirectoryEntry>> find_entry(std::string trash_name);
   Task<Result<void>> restore_named_entry(proto::TrashCommand::Restore restore);
-  Task<Result<void>> restore_entry(InodeId parent_id, proto::DirectoryEntry entry,
-                                   std::string name);
+  Task<Result<void>> restore_entry(InodeId parent_id, proto::DirectoryEntry entry, std::string name,
+                                   std::string parent_path);
   // Skips an entry whose name is in use.
-  Task<Result<void>> restore_child(InodeId parent_id, proto::DirectoryEntry entry);
+  Task<Result<void>> restore_child(InodeId parent_id, proto::DirectoryEntry entry,
+                                   std::string parent_path);
   // Restores what the process that removed the trash entry `directory` took from it before.
-  Task<Result<void>> restore_children(proto::DirectoryEntry directory);
+  Task<Result<void>> restore_children(proto::DirectoryEntry directory, std::string path);
   Task<Result<void>> expire_entry(std::string trash_name);
 
   EventLoop& loop_;
@@ -43,6 +46,8 @@ class TrashManager {
   const proto::Remover user_;
   const InodeId directory_id_;
   Semaphore slots_;
+  LinkFinder link_finder_;
+  std::vector<std::string> refused_paths_;
   uint64_t earliest_removal_ns_ = 0;
   bool includes_other_processes_ = false;
   uint64_t restored_count_ = 0;

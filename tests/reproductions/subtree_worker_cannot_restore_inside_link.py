@@ -3,8 +3,9 @@
 
 The file has nine links, and `rm -rf` takes a directory with all but the second. WITHOUT_TRIGGER=1 makes eight links.
 With PREVIOUS_CAPFS=PROGRAM, that release creates the cluster and the file, which then has only two links.
+CASE=distant puts the remaining link into another directory, on a cluster with three shards.
 """
-# Expected failure: KB723
+# Variant: CASE=distant
 import os
 import shutil
 
@@ -14,6 +15,7 @@ from support_operations import HAS_TRIGGER
 from support_trash import run_capfs
 
 PREVIOUS_CAPFS = os.environ.get("PREVIOUS_CAPFS")
+IS_DISTANT = os.environ.get("CASE") == "distant"
 
 
 def replace_program(cluster, old_program, new_program, keeps_data):
@@ -30,7 +32,9 @@ def check_behavior(cluster):
     root = cluster.mounts[0] / "team"
     (root / "job").mkdir(parents=True)
     write_synced(root / "job/file", b"content")
-    os.link(root / "job/file", root / "published")
+    link_directory = root / "a/b/c" if IS_DISTANT else root
+    link_directory.mkdir(parents=True, exist_ok=True)
+    os.link(root / "job/file", link_directory / "published")
     for index in range(0 if PREVIOUS_CAPFS else 7 if HAS_TRIGGER else 6):
         os.link(root / "job/file", root / f"job/link-{index}")
     if has_upgrade:
@@ -42,4 +46,4 @@ def check_behavior(cluster):
     return compare_values(("ok", "intact"), (outcome, describe_content(team / "job/file", b"content")))
 
 
-run_reproduction(check_behavior, "--mounts", "1")
+run_reproduction(check_behavior, "--mounts", "1", *(("--shards", "3") if IS_DISTANT else ()))

@@ -226,7 +226,12 @@ Task<Result<void>> Authorizer::check_restore(const AccessScope* scope,
       co_await (count_visible_links(file) > 0 ? check_links(scope, &file, request)
                                               : check_last_link(scope, &file));
   if (access || has_error(access, ErrorCode::kOverloaded)) co_return access;
-  co_return make_error(ErrorCode::kPermissionDenied, "{}", access.error().message);
+  // An unrecorded link proves nothing. kNotPermitted makes the client search for it, as a hint.
+  const bool has_unrecorded_link =
+      std::cmp_less(file.link_record().links_size(), count_visible_links(file));
+  co_return make_error(
+      has_unrecorded_link ? ErrorCode::kNotPermitted : ErrorCode::kPermissionDenied, "{}",
+      access.error().message);
 }
 
 Task<Result<void>> Authorizer::check_file_query(const AccessScope* scope, SessionId session_id,
