@@ -29,7 +29,9 @@ def list_members(cluster: NetworkCluster) -> list:
 
 
 def has_only_replicas(cluster: NetworkCluster) -> bool:
-    return sum(server["stored_bytes"] for server in query_json(cluster, "status")["data"]["servers"]) == 3 * FILE_SIZE
+    # A former spare can keep the chunks that were in flight when its backfill was cancelled.
+    stored_bytes = sum(server["stored_bytes"] for server in query_json(cluster, "status")["data"]["servers"])
+    return 3 * FILE_SIZE <= stored_bytes <= 3 * FILE_SIZE + 16 * MIB
 
 
 def restart_two_servers(cluster: NetworkCluster) -> None:
@@ -57,7 +59,8 @@ def check_behavior(development_cluster: Cluster) -> Result:
                               "the first restart changed the members")
             for name in cluster.data_names:
                 cluster.limit_link(name, None)
-            require_condition(wait_until(lambda: cluster.is_healthy() and has_only_replicas(cluster), 180), "no recovery within 180 s")
+            require_condition(wait_until(lambda: cluster.is_healthy() and has_only_replicas(cluster), 180),
+                              f"no recovery within 180 s: {cluster.run_administration('status').stdout}")
         restart_two_servers(cluster)
         return compare_values(initial_members, list_members(cluster))
 
