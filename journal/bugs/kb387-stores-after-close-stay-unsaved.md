@@ -1,4 +1,4 @@
-# KB387: stores to a mapping after `close` are unsaved after `syncfs` (partly fixed)
+# KB387: stores to a mapping after `close` are unsaved after `syncfs` (open)
 
 **Found by** an independent test of the fix of KB13, run by a model.
 
@@ -8,7 +8,7 @@
 
 **Option.** A commit at `RELEASE` only narrows the window, because `munmap` does not wait for that request. Not built. The changelog had claimed that only open files stay unsaved, and was corrected.
 
-**Fix.** `munmap` writes the dirty pages back, so on such a mount the daemon answers a page `WRITE` only after its commit. That is not exact:
+**Failed attempt (2ff8aa47, undone).** `munmap` writes the dirty pages back, so on such a mount the daemon answered a page `WRITE` only after its commit. The script passed, but that was not exact:
 
 - A page under write-back blocks its invalidation. In an outage, or on full data servers, the commit would hold the pages beyond the lease, and readers would load old bytes.
   So the reply is sent early once the file is being invalidated, or the commit has failed. `munmap` cannot report either.
@@ -16,12 +16,20 @@
 
 **Rejected.** Failing page reads after the last `FLUSH` would give `SIGBUS` to each program that maps a file and closes it. A tracepoint on `syncfs` can only observe, and most such mounts cannot load one.
 
-**Cost.** Only on these mounts, a store to a page under write-back waits for the commit. While the data servers are unreachable, so does `munmap`, even of a killed job. Seconds from `mmap` to the end of `close`, in two alternating runs of two rounds, at a load average near 140:
+**Its cost.** Only on these mounts, a store to a page under write-back waits for the commit. While the data servers are unreachable, so does `munmap`, even of a killed job. Seconds from `mmap` to the end of `close`, in two alternating runs of two rounds, at a load average near 140:
 
-| Stores | 0.5.0 | Now |
+| Stores | 0.5.0 | Attempt |
 |---|---|---|
 | 256 MiB in order | 1.75, 1.65, 1.36, 1.42 | 1.81, 1.74, 1.81, 1.95 |
 | Every second page of 32 MiB | 0.46, 0.67, 0.53, 0.39 | 0.56, 0.54, 0.61, 0.87 |
 | One page | 0.009, 0.013, 0.010, 0.011 | 0.010, 0.009, 0.009, 0.017 |
 
-**Tests.** `close_saves_files_without_syncfs.py` fails with 0.5.0, and passes now. `outage_leaves_unmapped_stores_unsaved.py` shows the remainder, as an expected failure.
+**Why it was undone.** An independent test, run by a model, found three bugs that it caused. They hit ordinary programs without a daemon's death, or silently, which is worse than this reported loss.
+
+| ID | Effect | Test, which passes again |
+|---|---|---|
+| KB742 | A page's write-back counted as an `fsync`, so `capfs recover` kept 8 MiB of zeros | `write_back_makes_recover_keep_zeros.py` |
+| KB743 | In a data outage, a plain `pread` waited for the withheld reply, and `SIGKILL` did not end it | `data_outage_blocks_killed_reader_of_mapped_file.py` |
+| KB744 | A second `mmap` of 16 MiB of dirty pages made one commit for each page: 6.8 s instead of 0.26 s | Timed once: 0.36 s |
+
+**Test.** `close_saves_files_without_syncfs.py`, an expected failure.

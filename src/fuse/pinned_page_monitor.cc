@@ -16,6 +16,7 @@ constexpr Duration kSyncUnpinTimeout = 1s;
 // A pin can be permanent, or belong to a transfer whose device waits for the revoke.
 constexpr Duration kTransferTimeout = 10s;
 constexpr Duration kTransferPollInterval = 20ms;
+constexpr Duration kWaitingWriteDuration = 100ms;
 
 }  // namespace
 
@@ -93,14 +94,20 @@ Task<> PinnedPageMonitor::wait_for_unpinning(Duration timeout) {
   collect_losses();
 }
 
-// A transfer that is still pinning pages has a READ that waits for the revoke.
+// A transfer that is still pinning pages has a READ that waits for the revoke. A WRITE of any file
+// may own the pins, and wait for this revoke or for one that waits for it on another mount.
 Task<> PinnedPageMonitor::wait_for_transfers(std::vector<NodePointer> nodes) {
   const auto can_unpin = [&](const NodePointer& node) {
     return node->pages.deferred_reads.empty() && tracer_->has_removed_pages() &&
            tracer_->has_removed_pages(node->id);
   };
   const TimePoint deadline = loop_.get_time() + kTransferTimeout;
-  while (std::ranges::any_of(nodes, can_unpin) && loop_.get_time() < deadline) {
+  const auto has_waiting_write = [&] {
+    return !write_start_times_.empty() &&
+           *write_start_times_.begin() + kWaitingWriteDuration <= loop_.get_time();
+  };
+  while (std::ranges::any_of(nodes, can_unpin) && !has_waiting_write() &&
+         loop_.get_time() < deadline) {
     co_await sleep_for(loop_, kTransferPollInterval);
     collect_losses();
   }

@@ -28,10 +28,15 @@ class PinnedPageMonitor {
   Task<Result<void>> track_node(NodePointer node);
 
   // Call when a revoke has removed the pages of the inode, before the capability is released. Waits
-  // for their pins: up to `timeout` if the file has a waiting page READ, and otherwise for seconds.
-  // A later loss needs the capability again, so until that is recorded, other clients read the old
-  // bytes.
+  // for their pins: up to `timeout` if the file has a waiting page READ or the mount a waiting
+  // WRITE, and otherwise for seconds. A later loss needs the capability again, so until that is
+  // recorded, other clients read the old bytes.
   Task<> finish_revoke(InodeId inode_id, Duration timeout);
+  // Call around each direct WRITE, which pins its source pages and may wait for a revoke.
+  TimePoint begin_write() { return *write_start_times_.insert(loop_.get_time()); }
+  void end_write(TimePoint start_time) {
+    write_start_times_.erase(write_start_times_.find(start_time));
+  }
   // Call before a sync of the inode, or of all files. Records the loss of each returned transfer.
   Task<Result<void>> prepare_sync(std::optional<InodeId> inode_id);
   // The same for close(), but without the pages that are still pinned.
@@ -66,6 +71,7 @@ class PinnedPageMonitor {
   // Has links while a node is tracked.
   const std::shared_ptr<PinTracer> tracer_;
   std::map<NodeId, TrackedNode> tracked_nodes_;
+  std::multiset<TimePoint> write_start_times_;
   Semaphore attachment_lock_{loop_, 1};
   Semaphore recording_lock_{loop_, 1};
   TaskScope tasks_;

@@ -18,8 +18,8 @@ inline constexpr int kMaxRemoverGroupCount = 256;
 inline constexpr size_t kTrashTimeLength = 16;
 inline constexpr size_t kMaxTrashNameLength = kMaxNameLength + 2 + kTrashTimeLength;
 
-// Part of a `process_key`. On a file: its creator has removed it, and no listing has had it, as
-// with a journal. On a directory: its remover was not the last to list it.
+// Part of the `process_key` of a file: its creating process has removed it, and no listing has had
+// it, as with a journal.
 inline constexpr uint64_t kUnlistedRemovalBit = 1;
 
 inline bool is_trash_name(std::string_view name) { return name.starts_with('\0'); }

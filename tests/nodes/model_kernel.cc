@@ -116,7 +116,6 @@ Task<> ModelKernel::change_attributes(uint32_t thread_id, bool is_truncation) {
 }
 
 Task<> ModelKernel::prepare_handover() {
-  ++daemon_generation_;
   // The locked pages belong to held READs.
   const auto remove_unlocked_pages = [this] {
     ++attribute_version_;

@@ -69,7 +69,9 @@ class ModelKernel : public NodeKernel {
   // Usually short, and sometimes longer than a revoke.
   Task<> preempt_thread();
   void cancel_tasks() { tasks_.cancel_all(); }
-  // Call when the daemon has ended. The steps of Handover::prepare_kernel().
+  // Call when the daemon ends. Its running calls continue.
+  void drop_callbacks() { ++daemon_generation_; }
+  // The steps of Handover::prepare_kernel().
   Task<> prepare_handover();
   bool has_daemon_calls() const { return running_call_count_ > 0; }
   void reopen_all_gates() { are_all_gates_closed_ = false; }

@@ -127,6 +127,7 @@ Task<> ModelMount::run_replacements() {
     ++(is_takeover ? counts_.takeover_count : counts_.crash_count);
     is_serving_ = false;
     daemon_.reset();
+    kernel_.drop_callbacks();
     // As Handover::end_daemon_truncations().
     fails_page_reads_ = recorded_history_.is_lowering;
     serving_started_.notify_all();

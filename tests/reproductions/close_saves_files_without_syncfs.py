@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected failure: KB387 (race)
 """A daemon that needs --allow-ineffective-syncfs is killed after jobs have closed their files and called sync.
 
 Correct: each file is intact, because only open files stay unsaved. VARIANT selects how the file is written.

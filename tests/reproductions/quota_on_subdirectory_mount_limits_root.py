@@ -5,16 +5,16 @@
 An administrator mounts /team with --subdirectory, checks that with mountpoint(1), and gives the mount point a quota of 1 MiB.
 /team must have the quota, and a job in /other must still write. With WITHOUT_TRIGGER=1, `ls` lists the mount point first.
 """
-import json
 import os
 import subprocess
 
 from harness import (CAPFS, compare_values, get_outcome, require_condition, run_command, run_reproduction, wait_until,
                      write_synced)
+from support_quota import list_quotas
 
 
 def count_quotas(directory):
-    return len(json.loads(run_command(CAPFS, "quota", "get", directory, "--json").stdout))
+    return len(list_quotas(directory))
 
 
 def check_behavior(cluster):

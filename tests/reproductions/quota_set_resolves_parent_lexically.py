@@ -5,10 +5,10 @@
 `current` is a symbolic link to releases/v2, so `current/../cache` is releases/cache. Correct: the command fails, or
 `quota get` of the same path shows the limit. WITHOUT_TRIGGER=1 names releases/v2 instead of the link.
 """
-import json
 import os
 
 from harness import CAPFS, Result, run_command, run_reproduction
+from support_quota import list_quotas
 
 
 def check_behavior(cluster):
@@ -19,7 +19,7 @@ def check_behavior(cluster):
     path = f"{mount}/{'releases/v2' if os.environ.get('WITHOUT_TRIGGER') else 'current'}/../cache"
     result = run_command(CAPFS, "quota", "set", path, "--bytes", "1GB", "--cluster", cluster.cluster_file, check=False)
     limited_names = [name for name in ("releases/cache", "cache")
-                     if json.loads(run_command(CAPFS, "quota", "get", mount / name, "--json").stdout)]
+                     if list_quotas(mount / name)]
     return Result(limited_names == ([] if result.returncode else ["releases/cache"]), "a failure or releases/cache",
                   f"exit {result.returncode}, limited_names={limited_names}")
 

@@ -4,18 +4,18 @@
 
 The trigger is `capfs remove` of a `cp -al` copy in the same quota. WITHOUT_TRIGGER=1 uses `rm -r`.
 """
-import json
 import os
 import time
 
 from harness import (CAPFS, Cluster, Result, compare_values, get_outcome, require_condition, run_command,
                      run_reproduction, wait_until, write_synced)
+from support_quota import list_quotas
 
 MIB = 1 << 20
 
 
 def get_quota(directory):
-    return json.loads(run_command(CAPFS, "quota", "get", "--json", directory).stdout)[0]
+    return list_quotas(directory)[0]
 
 
 def append_blocks(path, block_count):

@@ -6,10 +6,10 @@ One thread writes files of 64 MiB in calls of 128 KiB, and closes each before it
 that a closed file is still being committed, which each of up to 10 rounds can hit.
 WITHOUT_TRIGGER=1 syncs each file before its close.
 """
-import json
 import os
 
 from harness import CAPFS, Cluster, Result, get_outcome, run_command, run_reproduction
+from support_quota import list_quotas
 
 MIB = 1 << 20
 LIMIT = 64 * MIB
@@ -32,7 +32,7 @@ def run_round(cluster: Cluster, round_index: int) -> Result:
     run_command(CAPFS, "quota", "set", team, "--bytes", str(LIMIT), "--cluster", cluster.cluster_file)
     outcome = get_outcome(write_files, team)
     run_command("sync", "-f", team)
-    used_bytes = json.loads(run_command(CAPFS, "quota", "get", "--json", team).stdout)[0]["used_bytes"]
+    used_bytes = list_quotas(team)[0]["used_bytes"]
     return Result(outcome == "EDQUOT" and used_bytes <= LIMIT + MIB, "EDQUOT with at most 65 MiB",
                   f"{outcome} with {used_bytes / MIB:.0f} MiB")
 

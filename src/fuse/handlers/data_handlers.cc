@@ -183,7 +183,11 @@ HandlerTask DataHandlers::write_direct(Request* request, NodePointer node, Write
   context_.sizes.observe_write(*node, thread_id, write.offset);
   CAPFS_CO_RETURN_IF_ERROR(images_.check_write(write.handle));
   ++node->running_change_count;
-  const absl::Cleanup cleanup = [&] { --node->running_change_count; };
+  const TimePoint start_time = context_.pinned_pages.begin_write();
+  const absl::Cleanup cleanup = [&] {
+    --node->running_change_count;
+    context_.pinned_pages.end_write(start_time);
+  };
   const std::optional<TransferContext> transfer = find_transfer(context_, request->get_header());
   CAPFS_CO_RETURN_IF_ERROR(co_await check_ring_transfer(&context_, node->inode_id, thread_id,
                                                         options.has_o_direct, transfer));
@@ -305,15 +309,9 @@ HandlerTask DataHandlers::write_pages(Request* request, NodePointer node, WriteR
     context_.invalidator.ignore_spooled_request(get_request_number(header));
     return true;
   };
-  const FileHandle handle = write.handle;
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.write(std::move(write)));
   context_.recorder.record_write(node->inode_id);
   context_.invalidator.invalidate_attributes(node->inode_id);
-  // Neither FLUSH nor SYNCFS follows a store after close(), but munmap() waits for this reply.
-  if (!context_.connection.get_mount().has_syncfs()) {
-    co_await context_.mappings.commit_write_back(node, handle);
-    context_.recorder.update_file(node->inode_id);
-  }
   request->reply(fuse_reply_write, size);
   co_return {};
 }

@@ -9,12 +9,6 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kMinCheckInterval = 1s;
 constexpr Duration kMaxMappedCheckInterval = 16s;
 constexpr Duration kMaxCheckInterval = 1024s;
-constexpr Duration kInvalidationPollInterval = 5ms;
-
-Task<> sync_handle(Client* client, FileHandle handle, Promise<> completion) {
-  std::ignore = co_await client->sync(handle);
-  completion.set_value();
-}
 
 TimePoint get_check_time(const EventLoop& loop, const Node& node) {
   return loop.get_time() + std::max(node.pages.idle_check_interval, kMinCheckInterval);
@@ -51,17 +45,6 @@ Task<> MappingTracker::release_if_unmapped(NodePointer node, uint32_t caller_id)
     }
   }
   co_await release_pages(node);
-}
-
-Task<> MappingTracker::commit_write_back(NodePointer node, FileHandle handle) {
-  const auto is_invalidating = [&] {
-    return node->pages.invalidation || node->pages.running_removal_count > 0;
-  };
-  if (is_invalidating()) co_return;
-  const Promise<> completion(loop_);
-  commits_.spawn(sync_handle(&client_, handle, completion));
-  while (!co_await completion.wait_for(kInvalidationPollInterval) && !is_invalidating()) {
-  }
 }
 
 Task<> MappingTracker::release_pages(NodePointer node) {

@@ -24,14 +24,8 @@ class MappingTracker {
   void track_node(const NodePointer& node, uint32_t reader_id);
   // Removes the pages and their intent, unless the caller or the last reader has a mapping.
   Task<> release_if_unmapped(NodePointer node, uint32_t caller_id);
-  // Call between a page WRITE through `handle` and its reply. Resumes when the commit has ended, or
-  // when an invalidation may be waiting for that reply. The client keeps a loss for the next sync.
-  Task<> commit_write_back(NodePointer node, FileHandle handle);
   // Call after the loop has stopped, before the client is destroyed.
-  void cancel_tasks() {
-    tasks_.cancel_all();
-    commits_.cancel_all();
-  }
+  void cancel_tasks() { tasks_.cancel_all(); }
 
  private:
   struct TrackedNode {
@@ -50,7 +44,6 @@ class MappingTracker {
   Gauge& node_gauge_;
   std::map<NodeId, TrackedNode> tracked_nodes_;
   TaskScope tasks_;
-  TaskScope commits_;
 };
 
 }  // namespace capfs::fuse
