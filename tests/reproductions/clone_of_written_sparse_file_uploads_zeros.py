@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB639
+# Expected failure: KB639 (race)
 """`capfs clone` of a sparse file keeps its holes and moves no data, also while the source is being written (X1, X5).
 
 The source has 1 MiB of data in 512 MiB. With CASE=remote, another mount writes one byte every 2 ms for the first

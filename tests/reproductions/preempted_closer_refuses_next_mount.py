@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB485
+# Expected failure: KB485 (race)
 """closer_competes_for_cache_directory.py, with CASE=preempted and up to 25 rounds."""
 import os
 import runpy

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB19
+# Expected failure: KB19 (race)
 """starved_daemon_loses_session.py under a CPU quota, in a mount that may not use a real-time policy."""
 import os
 import runpy

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB620
+# Expected failure: KB620 (race)
 # Serial: the size updates of other mounts would wait for the job without CPU time
 """A low-priority job that reads only a local file delays the reads of a capfs file that another mount has extended.
 
