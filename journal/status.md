@@ -1,6 +1,59 @@
 # Status
 
-## Targets
+Main is 0.5.0 with fixes of lost data and of overload. It has the wire protocol `capfs/6`, namespace format 7 and backup format 4, which have no fixtures yet.
+
+## Bugs
+
+[The known issues](../docs/known-issues.md) has each open bug, and [bugs/](bugs/) each cause, attempt and cost.
+
+| State | Bugs |
+|---|---|
+| Fixed | KB36, KB539, KB550 to KB598 without those below, KB609, KB611, KB612, KB628 to KB631, KB641, KB650 to KB653, KB655, KB660, KB662 to KB664, KB675 to KB677, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB741 to KB744 |
+| Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB485, KB568, KB569, KB571, KB578, KB585, KB591, KB619, KB639, KB691, KB704, KB723, KB725, KB730 |
+| An attempt failed | KB1; KB387, whose fix was undone |
+| Lost data or a wrong answer, with a fix left to try | KB17, KB18, KB381, KB45 without tracepoints, KB654, KB656, KB713, KB721, KB724, KB733, KB740, KB745 |
+| Not begun | KB541, KB599 to KB608, KB610, KB613 to KB618, KB620 to KB627, KB632 to KB638, KB640, KB661, KB678, KB679, KB731 |
+| Open without an expected-failure test | KB5, KB26, KB28, KB35, KB37, KB38, KB84, KB131, KB141, KB170, KB272, KB331, KB537, KB538, and each remainder whose row says so |
+
+Two fixes needed a flag: `recover --accept-zeros` and `--allow-ineffective-msync`.
+
+## Independent tests
+
+Each was run by a model on unchanged binaries. New bugs have not stopped appearing.
+
+| Subject | Finds | Regressions among them |
+|---|--:|--:|
+| 0.5.0: recorded histories; clients; operators' tools | 7; 5; 7 | |
+| The fixes of backups and unfinished files (KB700 to KB707) | 8 | 4 |
+| The fixes of restarts (KB710 to KB713) | 4 | 1 |
+| The fixes of the trash and permissions (KB720 to KB727) | 8 | 2 |
+| The fixes of overload and replication (KB730 to KB733) | 4 | 3 |
+| The fixes of mappings and the watchdog (KB740 to KB745) | 6 | 3 |
+
+A recorded run of 10 minutes on an intermediate commit had 334,597 operations, 127 kills and 81 takeovers. It found no old byte, no zeros and no lost synced write.
+Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one short append. It was not repeated after those fixes.
+
+## Not verified
+
+- KB611 and KB612 are measured on one machine and in the simulator, not on separate machines.
+- Spin has neither KB591's rule for progress, nor KB578's for restarts, nor that for a backlog of handshakes.
+- No independent test has run KB741's fix, or KB591's, KB675's and KB712's last changes.
+- `scripts/test-kernels.sh` was not run, and restarts have not run under systemd.
+- KB560's first script passes with 0.5.0 too; `recover_leaves_gap_of_interrupted_flush.py` is deterministic.
+- Several workarounds in the known issues are read from the code.
+
+## Weak tests
+
+- `full_cache_disk_hides_losses_after_restart.py` and `WatchdogTest.EndedDaemonReportsNoOldEndOfFile` each failed once, at load averages above 100. The causes are unknown.
+- `data_server_overload_does_not_end.py` needs an idle machine: beside other load, its clients' leases lapse.
+- `OverloadedFailoverTest.PowerLoss*/1` has almost no margin.
+- `starved_reader_keeps_old_pages.py` passes if no round starves its job.
+- The older scripts of spooled writes now need `--allow-ineffective-msync`, so only KB691's cover the default options.
+- `drained_servers_count_as_free_space.py` waits 150 s instead of 30 s, because an early purge now waits for a minute.
+- No mutation guards `kMinBulkBytes`. `GetDataSpaceResponse.is_full` has no reader.
+- In 2 of 5 runs of KB622's set-up, the servers did not return to three copies within 70 s. The run that printed its status was healthy with 3 MiB too much. The set-up now accepts 16 MiB; the cause is not traced.
+
+## Speed of 0.5.0
 
 [The runs](speed-of-0.5.0.md) are of bbc365a on an idle machine, as medians of three. Three small fixes followed that commit. Only bold figures meet their target.
 A star marks figures of ca5b182 from an earlier series, which did not alternate with these.
@@ -53,42 +106,14 @@ These are single runs on a loaded machine:
 | Jobs survive | Rolling upgrades, and writers that survive a partition. Restarts and takeovers have no Spin model, did not reach 1,000 under the recorder, and have not run under systemd |
 | Space and undo | Built. The trash, use reports and backups are not in the seeded workload. S3 was tested only with SeaweedFS over HTTP, and that test skips unless `CAPFS_TEST_SEAWEEDFS` is set. `expire` was not timed, and no test kills it |
 
-## Release check
+## Noticed in 0.5.0
 
-| Item | Result |
-|---|---|
-| Independent record | [30 minutes of fd5016d](release-check-0.5.0.md): 912,914 operations, 693 faults, no wrong byte, and one `EPERM` after a takeover. The checker was corrected after the run before; its earlier rules reported 2,586 violations, nearly all on one refused mount |
-| 10,000 new seeds | Passed with one shard and with three. **Three failed with `--reconfigure`** (KB537, KB538) |
-| `scripts/test-kernels.sh` at fd5016d | 52 passed and 7 timed out, beside other load. `revoke_misses_waiting_write_back` failed on 7.3 after its guest missed a lease deadline. It and one of the timeouts passed on a quieter machine |
-| Fixtures | 0.1.0 to 0.5.0 open whole. That of 0.5.0 has a trash entry that expires in 2037, and no backup with data |
-| Performance page | Rewritten. fsbench and the other systems' scripts are not in the repository |
-| The README's commands | Both ran on a clean clone; the tests as a part of `.ci/run` |
-| `.ci/run` | **No whole run passed.** At 852ac99, with no other load but three runs of one script, 4,720 tests passed, 2 skipped and the set-up of `frozen_watchdog_leaves_old_pages` failed. The changed script passed three runs. It took 17.4 minutes with warm caches (target 15), and 42 cold beside other load |
+[Its release check](release-check-0.5.0.md) has the long recorded run. Three of 10,000 seeds failed with `--reconfigure` (KB537, KB538).
 
-## Open bugs
-
-[The known issues](../docs/known-issues.md) has those with a row. These need a decision or more work:
-
-| Bugs | State |
-|---|---|
-| KB45, KB1, KB310 | Exact or `EIO` only with tracepoints. After a transfer of over 0.1 s, KB45 can briefly show old bytes |
-| KB222, KB193, KB3, KB4 | Closed for write-once files only |
-| KB381, KB5, KB375, KB17, KB18, KB331, KB345, KB481 | Narrowed |
-| KB387, KB480, KB11, KB343 | No exact fix was found |
-| KB537, KB538, KB539, KB541 | Found during the release check, and not fixed. KB538's cause is unknown |
-| KB484 | A data server stayed `recovering` once, on a test disk that had lost synced data. 17 attempts did not repeat it |
-| KB485 | In about 4 of 10 deaths under load, `capfs-closer` finds the cache directory locked, so other clients still wait for the lease. It only reads, so it may not need that lock |
-| KB381, KB5, KB1, KB345, KB481, KB484, KB485, KB537 to KB539, KB541 | No expected-failure test |
-
-## Noticed
-
-- `--spooled-programs` is off by default, because `msync` then saves nothing, and a synced file needs `capfs recover` if its client dies. It also turns restarts and takeovers off.
 - Quotas are enforced by the mounts. Mapped and spooled writes count, but are never refused. In the simulator's quota seeds, the checker accepts any `EDQUOT`; it also accepts any refused copy.
 - If a worker dies together with a leader, a change in a directory whose listing it cached waits for a lease. 0.4.0's default did not.
 - After KB540's fix, a copyset with two unfilled spares can be unwritable for the replacement delay.
 - Under the farm's load, a backlog grew for 30 s, and seven leaders changed without a fault. Both are unexplained; those servers were losing half their cores to their hosts.
-- Data servers check a CRC of the encoded bytes, so a writer that damages bytes before it encodes them gives its readers `EIO`.
-- If a creator dies after a partial `fsync` and is not restarted, a write-once file is sealed with that prefix, without an error.
 - `HiddenCallerTest.CopyFindsNoOldEndOfFileWhileAnotherThreadUpdatesTheSize` hung once while its binaries were being linked. The cause is unconfirmed.
 - At loads of 200 and more, `directory_listings_exceed_memory_limit` and `fallocate_of_set_id_file_gets_eperm` timed out, and `deferred_handshakes_evict_clients`, which needs the machine to itself, evicted clients.
 - `WatchdogAndLeaseRenewalHaveHigherPriorityThanJobs` failed once. By the code, it sampled a new thread that still had its creator's name. It now waits until that name is unique; nobody has reviewed this.
@@ -98,7 +123,7 @@ These are single runs on a loaded machine:
 
 ## Next steps
 
-1. Trace KB538, and fix KB485, KB537, KB541 and KB539.
-2. Let an application read committed chunks during the flush. That is most of what `dirty_ratio` and the rack and slow-node figures miss.
-3. On many machines: the last readers, the mounted image, the 0.13 s of `open()` for 1 MB, and a leader that is slow but alive. Try the servers' full share, which 0b20ae1 halved without a run there.
-4. Writers that survive a partition, rolling upgrades, placement groups, and jobs on small files.
+1. The lost data with a fix left to try, then KB731 and KB730, which are costs of fixes.
+2. Speed: let an application read committed chunks during the flush. That is most of what `dirty_ratio` and the rack and slow-node figures miss.
+3. The limits (KB613 to KB627), quotas and the other wrong answers.
+4. Repeat the recorded run, the kernel tests and the farm's overload on the final commit.
