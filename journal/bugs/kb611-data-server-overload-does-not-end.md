@@ -48,12 +48,25 @@ the failover of a single client with slow writes; a priority queue in the event 
 
 On one machine that other builds saturated, `data_server_overload_does_not_end.py` with 0.5.0 had not finished after 80 s, and had marked servers down 98 times. With the fix it finished after 34 and 35 s,
 with none marked down and no election. But 170 and 1,428 leases lapsed, with the whole cluster on 10 shared cores. With `RATE=6000`, which still overloads the data servers, none lapsed,
-and more opens completed: 3,259 per second, against 1,933 and 1,245. So the load generators probably starved their own clients; that is not proven. The rates on an idle machine, and on separate ones, remain to be measured.
+and more opens completed: 3,259 per second, against 1,933 and 1,245. So the load generators probably starved their own clients; that is not proven.
 
 Alternating with 0.5.0 on that machine, the median handoff of 100 MB took 203, 168 and 168 ms, against 201, 176 and 158. After a data server was stopped, the median `fsync` took 625 and 612 ms, against 603 and 592.
 
+On an otherwise idle 32-core machine, the script alternated between the two binaries at its default rate. No lease lapsed with the fix, which supports that explanation. Separate machines remain to be measured.
+
+| Three runs each | 0.5.0 | ea352f3 |
+|---|--:|--:|
+| End of a load of 20 s, s | Not within 80 | 32, 31 and 31 |
+| Servers marked down | 50, 45 and 51 | 0 |
+| Lapsed leases; wrong or failed operations | No report | 0; 0 |
+| Cold opens per second | No report | 3,728, 3,348 and 3,654 |
+| Longest call, s | No report | 28.2, 28.7 and 28.2 |
+
+Shard 0 logged two leaders in each run with the fix. The second is probably the transfer to the preferred leader after the start; the logs were not kept.
+
 ## Cost
 
+- A handoff beside slow nodes [took 12% longer, and a cold read with `dd` 38%](../cost-of-the-lost-data-fixes.md), probably because of this fix.
 - With 48 or more clients, a silence of most data servers at once is marked after 10 s instead of 2 s. A refused connection still counts at once.
 - During an overload, a dead server is left when the map says so, after 250 ms plus four heartbeat latencies.
 - A client with many competitors notices the end of a partition up to 4 s later, and another one up to 2 s later.

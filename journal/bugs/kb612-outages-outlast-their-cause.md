@@ -3,7 +3,7 @@
 Found by an independent test, run by a model, with 3,000 clients on separate machines; see [the report](../farm-faults.md). After 8 s without the data servers, reads waited up to 159 s.
 After 8 s without the metadata servers, the shards had no leader for 30 to 53 s.
 
-All figures below are from one machine that other builds saturated, with 1,200 clients. The restart itself added 4 to 8 s to each outage.
+Except in the last section, the figures are from one machine that other builds saturated, with 1,200 clients. The restart itself added 4 to 8 s to each outage.
 
 ## Data servers
 
@@ -48,3 +48,12 @@ a log of the lease at each eviction showed a recent contact and no renewal.
 
 The time for an answer now starts again while the session has no connection and the server has a backlog of handshakes. Such a session's lease was already extended, so no waiter is delayed further by a dead client.
 `SlowHandshakeTest.RevokeForAClientWhoseHandshakeIsDeferredDoesNotMakeItStuck` has 258 evictions without the fix, and the mutation is `count-backlog-as-stuck`.
+
+## On an idle machine
+
+Each script ran once with ea352f3 on an otherwise idle 32-core machine, and passed, with no wrong or failed operation. 0.5.0 did not run there.
+
+| Outage of 8 s | Restart | Longest call | Other figures |
+|---|--:|--:|---|
+| Data servers | 2.7 s | 19.6 s | One leader of shard 0, and no server marked down after its return |
+| Metadata servers | 4.3 s | 21.2 s | Each shard had a leader after 1.3 s; 8 elections; no lost session |
