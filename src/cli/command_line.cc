@@ -46,9 +46,12 @@ int report_usage_error(const CLI::App& root, std::string cause) {
 void reject_empty_values(std::span<char*> arguments) {
   for (const std::string_view argument : arguments) {
     if (argument == "--") return;
-    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
-      throw CLI::ValidationError(escape_bytes(argument.substr(0, argument.size() - 1)),
-                                 "the value is empty");
+    const size_t separator = argument.find('=');
+    if (!argument.starts_with("--") || separator == std::string_view::npos) continue;
+    // CLI11 takes "{}" for an empty value too.
+    const std::string_view value = argument.substr(separator + 1);
+    if (value.empty() || value == "{}") {
+      throw CLI::ValidationError(escape_bytes(argument.substr(0, separator)), "the value is empty");
     }
   }
 }

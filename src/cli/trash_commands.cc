@@ -271,8 +271,8 @@ Result<void> run_restore(const TrashOptions& options) {
   fmt::print(stderr, "Restored {} trash entries.\n", totals.restored_count());
   if (totals.skipped_count() > 0) {
     fmt::print(stderr,
-               "Entries of other removals stay in the trash: {}. To restore them "
-               "too, repeat the command with --within 1h.\n",
+               "Temporary files and entries of other removals stay in the trash: {}. To restore "
+               "them too, repeat the command with --within 1h.\n",
                totals.skipped_count());
   }
   if (totals.entries().empty()) return {};

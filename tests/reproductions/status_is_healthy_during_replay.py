@@ -62,7 +62,7 @@ def check_behavior(cluster: Cluster) -> Result:
     outcome = ChildCall((cluster.mounts[1] / "probe").touch).wait_for_outcome(10)
     duration = time.monotonic() - start_time
     trigger_file.unlink()
-    return Result(outcome is None or max(apply_lags.values()) >= 100, "no lag, and a create within 10 s",
+    return Result(outcome is None and max(apply_lags.values()) < 100, "no lag, and a create within 10 s",
                   f"{apply_lags}, and {outcome or 'ok'} after {duration:.1f} s")
 
 

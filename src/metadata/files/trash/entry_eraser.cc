@@ -21,6 +21,8 @@ constexpr size_t kMaxPinnedBatchSize = 16;
 constexpr uint64_t kMaxRunningTransactionCount = 128;
 // Below the timeout of the callers.
 constexpr Duration kMaxJobWaitDuration = 1s;
+// The ShortageMonitor asks more often while space is short.
+constexpr Duration kMaxMeasurementInterval = 5min;
 
 proto::TrashOperation make_erasure(InodeId parent_id, const std::string& name) {
   proto::TrashOperation operation;
@@ -177,6 +179,9 @@ Task<> EntryEraser::erase_files(std::vector<PlannedEntry> files) {
 }
 
 Task<Result<uint64_t>> EntryEraser::measure_orphans() {
+  const TimePoint now = context_.get_loop().get_time();
+  if (now >= shortage_end_time_) orphan_ids_.clear();
+  shortage_end_time_ = now + kMaxMeasurementInterval;
   uint64_t total_bytes = 0;
   // An erasure may change the set meanwhile.
   const std::set<InodeId> inode_ids = orphan_ids_;

@@ -27,7 +27,8 @@ class EntryEraser {
   Task<> erase_files(std::vector<PlannedEntry> files);
   Task<Result<void>> run_operation(proto::TrashOperation operation);
   TrashSurveyor& get_surveyor() { return surveyor_; }
-  // Returns the bytes of the erased files that clients still have open.
+  // Call while space is short. Returns the bytes of the files that were erased since the first call
+  // of this shortage, and that clients still have open.
   Task<Result<uint64_t>> measure_orphans();
 
  private:
@@ -56,6 +57,7 @@ class EntryEraser {
   RecordReader records_;
   TrashSurveyor surveyor_;
   std::set<InodeId> orphan_ids_;  // Erased files that were pinned after the last erasure.
+  TimePoint shortage_end_time_ = TimePoint::min();
   Counter& erased_count_;
   Semaphore lock_slots_;
   Semaphore transaction_slots_;
