@@ -45,6 +45,8 @@ Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one sho
 
 ## Weak tests
 
+- `.ci/run` took 28 minutes beside other load, 13 of them for the scripts that need the whole machine.
+- Eleven expected failures that depend on the scheduling or on a duration were marked as races after two had passed in CI. CI does not notice their fix.
 - `full_cache_disk_hides_losses_after_restart.py` and `WatchdogTest.EndedDaemonReportsNoOldEndOfFile` each failed once, at load averages above 100. The causes are unknown.
 - `data_server_overload_does_not_end.py` needs an idle machine: beside other load, its clients' leases lapse.
 - `OverloadedFailoverTest.PowerLoss*/1` has almost no margin.
@@ -55,6 +57,8 @@ Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one sho
 - In 2 of 5 runs of KB622's set-up, the servers did not return to three copies within 70 s. The run that printed its status was healthy with 3 MiB too much. The set-up now accepts 16 MiB; the cause is not traced.
 
 ## Speed of 0.5.0
+
+Since then, [the fixes](cost-of-the-lost-data-fixes.md) have slowed the cold `dd` and the handoff beside slow nodes, and raised the data servers' CPU time. None of that is profiled.
 
 [The runs](speed-of-0.5.0.md) are of bbc365a on an idle machine, as medians of three. Three small fixes followed that commit. Only bold figures meet their target.
 A star marks figures of ca5b182 from an earlier series, which did not alternate with these.
