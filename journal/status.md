@@ -8,8 +8,8 @@ Main is 0.5.0 with fixes of lost data and of overload. It has the wire protocol 
 
 | State | Bugs |
 |---|---|
-| Fixed | KB36, KB539, KB550 to KB598 without those below, KB609, KB611, KB612, KB628 to KB631, KB641, KB650 to KB653, KB655, KB660, KB662 to KB664, KB675 to KB677, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB741 to KB744, KB750, KB752 |
-| Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB485, KB568, KB569, KB571, KB578, KB585, KB591, KB619, KB639, KB691, KB704, KB723, KB725, KB730 |
+| Fixed | KB36, KB485, KB539, KB550 to KB598 without those below, KB609, KB611, KB612, KB628 to KB631, KB641, KB650 to KB653, KB655, KB660, KB662 to KB664, KB675 to KB677, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB741 to KB744, KB750, KB752 |
+| Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB568, KB569, KB571, KB578, KB585, KB591, KB619, KB639, KB691, KB704, KB723, KB725, KB730 |
 | An attempt failed | KB1; KB387, whose fix was undone |
 | Lost data or a wrong answer, with a fix left to try | KB17, KB18, KB381, KB45 without tracepoints, KB654, KB656, KB713, KB721, KB724, KB733, KB740, KB745, KB751 |
 | Not begun | KB541, KB599 to KB608, KB610, KB613 to KB618, KB620 to KB627, KB632 to KB638, KB640, KB661, KB678, KB679, KB731 |
@@ -38,7 +38,7 @@ Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one sho
 
 - KB611 and KB612 are measured on one machine and in the simulator, not on separate machines.
 - Spin has neither KB591's rule for progress, nor KB578's for restarts, nor that for a backlog of handshakes.
-- No independent test has run the fixes of KB741, KB750 and KB752, or KB591's, KB675's and KB712's last changes.
+- No independent test has run the fixes of KB485, KB741, KB750 and KB752, or KB591's, KB675's and KB712's last changes.
 - `scripts/test-kernels.sh` was not run, and restarts have not run under systemd.
 - KB560's first script passes with 0.5.0 too; `recover_leaves_gap_of_interrupted_flush.py` is deterministic.
 - Several workarounds in the known issues are read from the code.
@@ -46,7 +46,7 @@ Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one sho
 ## Weak tests
 
 - `.ci/run` took 28 minutes beside other load, 13 of them for the scripts that need the whole machine.
-- Eleven expected failures that depend on the scheduling or on a duration were marked as races after two had passed in CI. CI does not notice their fix.
+- Ten expected failures that depend on the scheduling or on a duration were marked as races after two had passed in CI. CI does not notice their fix.
 - `full_cache_disk_hides_losses_after_restart.py` and `WatchdogTest.EndedDaemonReportsNoOldEndOfFile` each failed once, at load averages above 100. The causes are unknown.
 - `data_server_overload_does_not_end.py` needs an idle machine: beside other load, its clients' leases lapse.
 - `OverloadedFailoverTest.PowerLoss*/1` has almost no margin.

@@ -1,4 +1,4 @@
-# KB485: the closer competes for the cache directory (narrowed)
+# KB485: the closer competes for the cache directory
 
 The release check found that `capfs-closer` could not lock the cache directory after about 4 of 10 deaths of a daemon, and assumed that other clients then wait for the lease.
 An independent test, run by a model, saw no such wait in 41 deaths: the next mount had the lock, and ended the sessions itself.
@@ -7,5 +7,10 @@ It found the opposite order instead. With an emptied cache directory, `watchdog.
 
 The fix of [KB556](kb556-full-cache-disk-hides-sessions.md) keeps that record in shared memory, so the closer no longer reads the disk under the lock. `closer_competes_for_cache_directory.py` now passes (10 of 10 rounds).
 
-The closer still takes the lock for a moment, so one that is preempted there gets the next mount refused: `preempted_closer_refuses_next_mount.py`, an expected failure.
-No fix was built. Without the lock, a closer that has no record in memory could end the next daemon's sessions, so the mount should wait for the lock instead.
+That was not enough: the script failed once more in CI, at a load average of 117. The closer still takes the lock for a moment, and the killed daemon has it until it has exited. Which of them had it was not recorded.
+
+**Fix.** The mount waits up to 10 s for that lock. Removing the closer's lock was rejected: one that has no record in memory could then end the next daemon's sessions.
+
+**Cost.** A cache directory that a server or a live mount with an emptied directory has locked is refused after 10 s instead of at once.
+
+**Tests.** That script, and `preempted_closer_refuses_next_mount.py`, which delays the closer under the lock. It now has 10 rounds instead of 25, because each one runs to its end.

@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "base/buffer_pool.h"
 #include "base/checksum.h"
@@ -35,6 +36,20 @@
 
 namespace capfs {
 namespace {
+
+constexpr Duration kDiskLockTimeout = 10s;
+constexpr Duration kDiskLockPollInterval = 20ms;
+
+// A killed daemon or its closer may still lock `cache_directory`. If that was emptied, no MountLock
+// has waited for them.
+Result<std::unique_ptr<PosixDisk>> wait_for_cache_disk(
+    const std::filesystem::path& cache_directory) {
+  for (Duration duration = 0s;; duration += kDiskLockPollInterval) {
+    auto disk = PosixDisk::open(cache_directory);
+    if (!has_error(disk, ErrorCode::kBusy) || duration >= kDiskLockTimeout) return disk;
+    std::this_thread::sleep_for(kDiskLockPollInterval);
+  }
+}
 
 // Returns the lock that excludes the previous mount with `cache_directory` and its watchdog.
 Result<fuse::MountLock> claim_cache_directory(const std::filesystem::path& cache_directory,
@@ -308,7 +323,7 @@ Result<fuse::MountLock> create_mount(MountProcessOptions& options, const Cluster
   CAPFS_ASSIGN_OR_RETURN(resources.restart_file, fuse::RestartState::create_file());
   CAPFS_ASSIGN_OR_RETURN(resources.restart, fuse::RestartState::map_file(resources.restart_file));
   CAPFS_ASSIGN_OR_RETURN(resources.gate, create_read_gate(options));
-  CAPFS_ASSIGN_OR_RETURN(resources.disk, PosixDisk::open(options.cache_directory));
+  CAPFS_ASSIGN_OR_RETURN(resources.disk, wait_for_cache_disk(options.cache_directory));
   CAPFS_ASSIGN_OR_RETURN(
       resources.connection,
       fuse::Connection::mount({.mount_point = mount_point,
