@@ -49,6 +49,7 @@ Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one sho
 - Ten expected failures that depend on the scheduling or on a duration were marked as races after two had passed in CI. CI does not notice their fix.
 - `full_cache_disk_hides_losses_after_restart.py` and `WatchdogTest.EndedDaemonReportsNoOldEndOfFile` each failed once, at load averages above 100. The causes are unknown.
 - `data_server_overload_does_not_end.py` needs an idle machine: beside other load, its clients' leases lapse.
+- `paused_backup_writes_manifest_without_lock.py` missed its pause 20 times in a row in CI. It now stops the command inside the sync, so it cannot hit the moment between the lock's last check and the rename. Nobody has reviewed this.
 - `OverloadedFailoverTest.PowerLoss*/1` has almost no margin.
 - `starved_reader_keeps_old_pages.py` passes if no round starves its job.
 - The older scripts of spooled writes now need `--allow-ineffective-msync`, so only KB691's cover the default options.
