@@ -645,10 +645,12 @@ bool Client::is_incomplete(InodeId inode_id) const {
 bool Client::has_unsaved_writes(InodeId inode_id) const {
   const InodePointer inode = components_->inodes.find_inode(inode_id);
   if (!inode) return false;
-  // An intent without a mapping, such as that of a create, makes the file incomplete too.
   const WriteState& writes = inode->writes;
-  return !writes.dirty_data.empty() || inode->unanswered_commit_count > 0 ||
-         writes.has_unanswered_truncation || (writes.has_intent() && writes.mapped_ranges.empty());
+  if (!writes.dirty_data.empty() || writes.has_unanswered_truncation) return true;
+  // Each change removes the mark, so the commits of such a file only widen its intent.
+  if (writes.synced_mark && !writes.mapped_ranges.empty()) return false;
+  // Any other intent, such as that of a create or a mapping, makes the file incomplete too.
+  return inode->unanswered_commit_count > 0 || writes.has_intent();
 }
 
 bool Client::is_mixed(InodeId inode_id) const {

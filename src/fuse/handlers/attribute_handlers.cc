@@ -342,6 +342,7 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
     return request->reply(fuse_reply_attr, &status, 0.0);
   };
   if (node->is_regular_file()) {
+    context_.recorder.record_if_unsaved(node->inode_id);
     co_return co_await context_.sizes.answer_setattr(node, thread_id, truncated_size, send_reply);
   }
   send_reply(result.attributes.size());

@@ -52,6 +52,7 @@ HandlerTask CopyHandler::copy_range(Request* request, NodePointer source, NodeId
   if (request->is_answered()) co_return {};
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, copy.offset + copy.size));
   CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await context_.client.copy_range(copy));
+  context_.recorder.record_if_unsaved(node->inode_id);
   const uint64_t end_offset = copy.offset + size;
   AnsweredCall call{.thread_id = thread_id, .has_hidden_zeroing = true};
   if (size > 0) call.copy_offset = copy.offset;

@@ -149,7 +149,10 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
                                 co_await context_.client.hold_capability(node->inode_id, bits));
     }
     if (read.needs_exclusive_access) context_.mappings.track_node(node, thread_id);
-    CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
+    Result<ReadResult> outcome = co_await context_.client.read(read);
+    // A failed read keeps its intent too.
+    if (read.needs_exclusive_access) context_.recorder.record_if_unsaved(node->inode_id);
+    CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, std::move(outcome));
     if (read.needs_exclusive_access) context_.mappings.track_node(node, thread_id);
     // The result is valid only now, so each wait is followed by another read.
     if (request->is_answered() || read.needs_exclusive_access != node->is_writable()) continue;
@@ -344,6 +347,7 @@ HandlerTask DataHandlers::allocate_range(Request* request, NodePointer node, Fil
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.sizes.prepare_growth(node, end_offset));
   CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t file_size,
                             co_await context_.client.allocate(allocation));
+  context_.recorder.record_if_unsaved(node->inode_id);
   // The kernel zeroes the bytes by which it raises the size, so the daemon raises it first.
   std::ignore = co_await context_.sizes.try_synchronization(node, file_size, nullptr);
   const uint64_t old_size = node->size_state.size;

@@ -87,7 +87,7 @@ void MountRecorder::add_handle(FileHandle handle, HandleRecord record) {
   handles_.put_record(handle, record);
   file_handles_.emplace(record.inode_id, handle);
   // A crash makes a new file incomplete before its first write.
-  if (client_.has_unsaved_writes(record.inode_id)) record_write(record.inode_id);
+  record_if_unsaved(record.inode_id);
 }
 
 void MountRecorder::change_handle(FileHandle handle,
@@ -143,6 +143,10 @@ void MountRecorder::record_write(InodeId inode_id) {
   unsaved_files_.put_record(inode_id, {});
   polled_inode_ids_.insert(inode_id);
   file_added_.notify_all();
+}
+
+void MountRecorder::record_if_unsaved(InodeId inode_id) {
+  if (client_.has_unsaved_writes(inode_id)) record_write(inode_id);
 }
 
 void MountRecorder::record_lock(FileHandle handle) {

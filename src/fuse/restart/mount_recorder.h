@@ -37,6 +37,9 @@ class MountRecorder {
   void record_version(InodeId inode_id);
   // Call after the client has accepted a write.
   void record_write(InodeId inode_id);
+  // Call after any other operation that can leave the file with an intent and without the mark of
+  // KernelCache::mark_synced(): an open, a page read for a writable mapping, or a change.
+  void record_if_unsaved(InodeId inode_id);
   // Call after the client has granted a lock.
   void record_lock(FileHandle handle);
   // Call after a sync or an unlock. It also runs periodically, and so follows the write-back.
