@@ -11,5 +11,9 @@
 
 **What remains of KB730.** The server's own peak still holds the outage, and raises its timeout to the limit of 1 s. With 150 simulated clients the servers' busy delays dominate, and the fix gave only 2.15 s instead of 2.40 s.
 
-**Left to try.** KB730: subtract the common peak from the server's own; that needs a run of the overload scripts. KB731: skip the wait if an answering server's topology shows that the replica count was never higher.
+**Left to try.** KB730: subtract the common peak from the server's own; that needs a run of the overload scripts.
 KB733: give the boost its own time of the last renewal, and repeat it for as long as the session may exist.
+
+**KB731 cannot be fixed by the answering servers' topologies.** That was the plan, and this history refutes it on paper. Of the replicas A to E, D and E are down. A, B and C add F and G, and commit a write with them.
+Then A, B and C start from old copies, which a group of seven tolerates, D and E return, and F and G are silent. All five answers are those of the script, in which the shard never grew.
+The data servers' topology can show a growth, but may lag, so it cannot rule one out. A fix has to store the growth on a majority of the data servers before the first promotion, as KB578's options describe.
