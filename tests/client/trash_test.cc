@@ -56,6 +56,12 @@ class TrashTest : public AccessFixture {
     operation.set_trash_retention_seconds(seconds);
     change_attributes(path, operation);
   }
+  // From the shard, because a scan revokes no cached attributes.
+  uint32_t get_stored_retention(const std::string& path) {
+    const InodeId inode_id = get_inode_id(path);
+    const files::FileState* state = find_idle_states().at(get_shard_id(inode_id));
+    return state->get_namespace().get_inode(inode_id).value().policy().trash_retention_seconds();
+  }
   void set_owner(const std::string& path, uint32_t uid, uint32_t mode) {
     proto::SetAttributesOperation operation;
     operation.set_uid(uid);
@@ -224,6 +230,40 @@ TEST_F(TrashTest, TreeThatIsMovedInInheritsTheRetention) {
   remove_path("/2/tree/a/b/file");
   EXPECT_EQ(list_trash("/2/tree/a/b").size(), 1);
   check_shards();
+}
+
+TEST_F(TrashTest, MovePassesTheRetentionThroughDirectoriesThatHaveEnough) {
+  for (const uint32_t top_seconds : {0, 3600, 7200}) {
+    SCOPED_TRACE(fmt::format("top_seconds={}", top_seconds));
+    start_trash_cluster(/*seed=*/1);
+    add_tree();
+    set_retention("/1/tree", top_seconds);
+    set_retention("/1/tree/a", 9000);
+    set_retention("/2", 3600);
+    ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/tree", "/2/tree")));
+    remove_path("/2/tree/a/b/file");
+    get_world().advance_time(10s);
+    EXPECT_EQ(list_trash("/2/tree/a/b").size(), 1);
+    EXPECT_EQ(get_stored_retention("/2/tree"), std::max(top_seconds, 3600U));
+    EXPECT_EQ(get_stored_retention("/2/tree/a"), 9000);
+    EXPECT_EQ(get_stored_retention("/2/tree/a/b"), 3600);
+    EXPECT_EQ(get_stored_retention("/2/tree/empty"), 3600);
+    check_shards();
+    for (const files::FileState* state : find_idle_states()) {
+      EXPECT_EQ(state->get_namespace().get_totals().pending_retention_seconds(), 0);
+    }
+  }
+}
+
+TEST_F(TrashTest, RenameAndRestoreInOneDirectoryKeepTheRetentionsOfATree) {
+  set_retention("/1", 3600);
+  add_tree();
+  set_retention("/1/tree/a/b", 0);
+  ASSERT_OK(get_writer().run(rename_path(get_writer(), "/1/tree", "/1/renamed")));
+  ASSERT_OK(get_writer().run(remove_tree(get_writer(), "/1/renamed")));
+  ASSERT_OK(get_writer().run(restore_entry(get_writer(), "/1")));
+  get_world().advance_time(10s);
+  EXPECT_EQ(get_stored_retention("/1/renamed/a/b"), 0);
 }
 
 TEST_F(TrashTest, EntriesArePurgedWhenTheirRetentionEnds) {

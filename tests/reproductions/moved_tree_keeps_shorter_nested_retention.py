@@ -4,7 +4,7 @@
 A staging tree has a retention of 7 days, except for its build directory. It is published into a directory with 7 days.
 Correct: the build directory is restorable after `rm -r`. With WITHOUT_TRIGGER=1, the staging tree has 6 days.
 """
-# Expected failure: KB724
+import os
 import time
 
 from harness import CAPFS, compare_values, describe_content, run_command, run_reproduction, write_synced
@@ -15,6 +15,8 @@ def check_behavior(cluster):
     releases, staging = (cluster.mounts[0] / name for name in ("releases", "staging"))
     releases.mkdir()
     (staging / "build").mkdir(parents=True)
+    if os.environ.get("CASE") == "equal_parent":
+        run_command(CAPFS, "policy", "set", cluster.mounts[0], "--trash-retention", "7d")
     run_command(CAPFS, "policy", "set", releases, "--trash-retention", "7d")
     run_command(CAPFS, "policy", "set", staging, "--trash-retention", "7d" if HAS_TRIGGER else "6d")
     run_command(CAPFS, "policy", "set", staging / "build", "--no-trash")

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/files/namespace/format_version.h"
 #include "protocol/quota.h"
 #include "protocol/trash.h"
 
@@ -86,7 +87,7 @@ bool may_be_child(const Attributes& inode, InodeId directory_id) {
 }
 
 void inherit_quotas(const proto::InheritQuotasRequest::Group& group, InodeId inode_id,
-                    NamespaceStore& store) {
+                    uint32_t format_version, NamespaceStore& store) {
   const proto::InheritedQuotas& quotas = group.quotas();
   Result<Attributes> inode = store.get_inode(inode_id);
   if (!inode || !may_be_child(*inode, quotas.directory_id())) return;
@@ -96,7 +97,13 @@ void inherit_quotas(const proto::InheritQuotasRequest::Group& group, InodeId ino
   } else if (!S_ISDIR(inode->mode()) || group.trash_retention_seconds() == 0) {
     return;
   }
-  inherit_trash_retention(group.trash_retention_seconds(), *inode);
+  const uint32_t seconds = group.trash_retention_seconds();
+  if (!has_feature(format_version, CommandFeature::kRetentionReviews)) {
+    inherit_trash_retention(seconds, *inode);
+  } else if (seconds > 0 && S_ISDIR(inode->mode())) {
+    store.announce_retention(seconds);
+    inherit_tree_retention(seconds, *inode);
+  }
   store.put_inode(*inode);
 }
 
@@ -152,16 +159,34 @@ void inherit_trash_retention(uint32_t seconds, Attributes& inode) {
   pass_trash_retention(inode);
 }
 
+void inherit_tree_retention(uint32_t seconds, Attributes& directory) {
+  directory.mutable_policy()->set_trash_retention_seconds(
+      std::max(seconds, directory.policy().trash_retention_seconds()));
+  pass_trash_retention(directory);
+}
+
 void pass_trash_retention(Attributes& directory) {
   directory.set_passes_trash_retention(true);
   restart_quota_scan(directory);
 }
 
-void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store) {
+uint32_t get_scan_retention(const NamespaceStore& store, const Attributes& directory) {
+  if (!directory.passes_trash_retention()) return 0;
+  // Both are at least the retention that has started the scan, and either can be longer. A scan
+  // from a backup or from format version 6 may have no pending retention.
+  const uint32_t own_seconds = directory.policy().trash_retention_seconds();
+  const uint32_t pending_seconds = store.get_pending_retention(directory.inode_id());
+  return pending_seconds == 0 ? own_seconds : std::min(own_seconds, pending_seconds);
+}
+
+void apply_quota_change(const proto::QuotaChange& change, uint32_t format_version,
+                        NamespaceStore& store) {
   store.finish_retention(change.finished_retention_serial());
   if (change.has_set_limits()) set_limits(change.set_limits(), store);
   for (const proto::InheritQuotasRequest::Group& group : change.inherit().groups()) {
-    for (const InodeId inode_id : group.inode_ids()) inherit_quotas(group, inode_id, store);
+    for (const InodeId inode_id : group.inode_ids()) {
+      inherit_quotas(group, inode_id, format_version, store);
+    }
   }
   for (const proto::QuotaChange::FinishedScan& scan : change.finished_scans()) {
     Result<Attributes> directory = store.get_inode(scan.directory_id());

@@ -19,12 +19,21 @@ void set_inherited_quotas(const proto::InheritedQuotas* quotas, proto::Attribute
 void restart_quota_scan(proto::Attributes& directory);
 
 // Raises the trash retention of a directory to `seconds`, and lets a scan do so for those below it.
+// Starts no scan if the directory already has that retention.
 void inherit_trash_retention(uint32_t seconds, proto::Attributes& inode);
 
-// Makes a scan raise the trash retention of the directories below `directory` to its own.
+// The same, but always starts the scan, because a subdirectory may have less. The directory's shard
+// must have a pending retention of at least `seconds`.
+void inherit_tree_retention(uint32_t seconds, proto::Attributes& directory);
+
+// Makes a scan raise the trash retention of the directories below `directory`.
 void pass_trash_retention(proto::Attributes& directory);
 
-// Executes that step of the log.
-void apply_quota_change(const proto::QuotaChange& change, NamespaceStore& store);
+// Returns the retention that the scan of `directory` passes to its subdirectories, or 0.
+uint32_t get_scan_retention(const NamespaceStore& store, const proto::Attributes& directory);
+
+// Executes that step of a command of `format_version`.
+void apply_quota_change(const proto::QuotaChange& change, uint32_t format_version,
+                        NamespaceStore& store);
 
 }  // namespace capfs::files

@@ -23,20 +23,26 @@ Result<uint32_t> read_passed_retention(const NamespaceView& store, InodeId direc
   return compute_passed_retention(path);
 }
 
-// Returns the least retention of the directory `child` once it has a new name in `parent`.
+// Returns the retention that a scan must pass down the tree at `child_id` once that has a new name
+// in `parent`, or 0.
 Result<uint32_t> find_inherited_retention(const NamespaceView& store,
                                           const proto::SessionRequest& request,
                                           const Attributes& parent, InodeId child_id) {
   const uint32_t parent_seconds = parent.policy().trash_retention_seconds();
-  if (request.has_trash()) return parent_seconds;
   CAPFS_ASSIGN_OR_RETURN(const Attributes child, store.get_inode(child_id));
+  const bool raises_child = parent_seconds > child.policy().trash_retention_seconds();
+  if (request.has_trash()) return raises_child ? parent_seconds : 0;
   // A running scan of the parent may have passed the new name.
   if (child.parent_id() == parent.inode_id()) {
     return parent.passes_trash_retention() ? parent_seconds : 0;
   }
   // The directory may have provisional trash entries, and no scan of its old ancestors reaches it.
   CAPFS_ASSIGN_OR_RETURN(const uint32_t seconds, read_passed_retention(store, child.parent_id()));
-  return std::max(parent_seconds, seconds);
+  CAPFS_ASSIGN_OR_RETURN(const Attributes old_parent, store.get_inode(child.parent_id()));
+  // A scan needs every shard, so a move that raises no retention starts none.
+  const bool needs_scan =
+      seconds > 0 || raises_child || parent_seconds > old_parent.policy().trash_retention_seconds();
+  return needs_scan ? std::max(parent_seconds, seconds) : 0;
 }
 
 }  // namespace
@@ -50,8 +56,8 @@ Result<void> apply_retention_rules(const NamespaceView& store, const proto::Sess
     CAPFS_ASSIGN_OR_RETURN(const Attributes parent, store.get_inode(planned.parent_id));
     CAPFS_ASSIGN_OR_RETURN(const uint32_t seconds,
                            find_inherited_retention(store, request, parent, child.inode_id()));
-    if (seconds <= child.policy().trash_retention_seconds()) continue;
-    inherit_trash_retention(seconds, child);
+    if (seconds == 0) continue;
+    inherit_tree_retention(seconds, child);
     plan.announced_retention_seconds = std::max(plan.announced_retention_seconds, seconds);
   }
   return {};

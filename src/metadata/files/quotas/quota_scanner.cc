@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/files/namespace/quota_inheritance.h"
 #include "protocol/quota.h"
 
 namespace capfs::files {
@@ -91,10 +92,7 @@ Result<QuotaScanner::Round> QuotaScanner::plan_round() const {
       auto& groups = *round.requests[get_shard_id(entry.inode_id())].mutable_groups();
       if (groups.empty() || groups.rbegin()->quotas().directory_id() != directory_id) {
         *groups.Add()->mutable_quotas() = quotas;
-        if (directory.passes_trash_retention()) {
-          groups.rbegin()->set_trash_retention_seconds(
-              directory.policy().trash_retention_seconds());
-        }
+        groups.rbegin()->set_trash_retention_seconds(get_scan_retention(store, directory));
       }
       groups.rbegin()->add_inode_ids(entry.inode_id());
       round.next_cursor.after_name = entry.name();

@@ -82,7 +82,7 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
   for (const proto::FileCommand::Step& step : command.steps()) {
     if (step.has_administer()) apply_administration(step.administer(), namespace_, tables_);
     if (step.has_change_quotas()) {
-      apply_quota_change(step.change_quotas(), namespace_);
+      apply_quota_change(step.change_quotas(), command.format_version(), namespace_);
       effects.quota_change_nonces.push_back(step.change_quotas().nonce());
     }
     apply_use_step(step, wall_time_ns, namespace_, tables_, effects);

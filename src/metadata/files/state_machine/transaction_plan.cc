@@ -141,7 +141,11 @@ TransactionPlan plan_transaction(const NamespaceView& records, const proto::Sess
     change.set_link_count_change(static_cast<int32_t>(inode.link_count() - old_inode.link_count()));
     change.set_trashed_link_count(inode.trashed_link_count());
     change.set_counts_in_trash_size(inode.counts_in_trash_size());
-    change.set_min_trash_retention_seconds(inode.policy().trash_retention_seconds());
+    // This field also starts a scan, so it is set only if the plan has started one.
+    if (inode.passes_trash_retention() &&
+        inode.directory_quota().scan_id() != old_inode.directory_quota().scan_id()) {
+      change.set_min_trash_retention_seconds(inode.policy().trash_retention_seconds());
+    }
     if (has_lost_link(old_inode, inode) && !S_ISDIR(inode.mode())) {
       shard.lock_set.add_unlinked_file_ids(inode.inode_id());
     }

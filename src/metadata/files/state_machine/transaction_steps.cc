@@ -185,6 +185,9 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     }
     if (change.has_parent_retention_seconds() &&
         change.parent_retention_seconds() < parent->policy().trash_retention_seconds()) {
+      if (has_feature(CommandFeature::kRetentionReviews)) {
+        store_.announce_retention(parent->policy().trash_retention_seconds());
+      }
       pass_trash_retention(*parent);
     }
     inodes[change.parent_id()] = *std::move(parent);
@@ -195,7 +198,13 @@ std::vector<proto::Attributes> CommandExecutor::apply_changes(const proto::Shard
     inode->set_link_count(inode->link_count() + change.link_count_change());
     inode->set_trashed_link_count(change.trashed_link_count());
     if (change.counts_in_trash_size()) inode->set_counts_in_trash_size(true);
-    inherit_trash_retention(change.min_trash_retention_seconds(), *inode);
+    // A plan of format version 6 has announced nothing, and sets this field for every directory.
+    const uint32_t retention_seconds = change.min_trash_retention_seconds();
+    if (retention_seconds > 0 && store_.get_pending_retention(change.inode_id()) > 0) {
+      inherit_tree_retention(retention_seconds, *inode);
+    } else {
+      inherit_trash_retention(retention_seconds, *inode);
+    }
     inode->set_parent_id(change.parent_id());
     if (tables_.totals.has_listing_scopes()) inode->clear_scope_id();
     const bool has_unrecorded_link = inode->link_count() > 1 && change.linked_parent_ids().empty();
