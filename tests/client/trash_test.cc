@@ -353,6 +353,29 @@ TEST_F(TrashTest, DirectoryThatIsCreatedDuringAMoveInheritsTheRetention) {
   }
 }
 
+TEST_F(TrashTest, TreeThatMovesDuringTheScanInheritsTheRetention) {
+  for (int seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    start_trash_cluster(seed);
+    add_tree();
+    for (const char* path : {"/2", "/1/tree", "/1/tree/a", "/1/tree/empty"}) {
+      set_retention(path, 3600);
+    }
+    proto::RenameOperation operation;
+    operation.set_source_parent_id(get_inode_id("/1/tree"));
+    operation.set_source_name("a");
+    operation.set_destination_parent_id(get_inode_id("/1/tree/empty"));
+    operation.set_destination_name("a");
+    const auto move = get_writer().start(rename_path(get_writer(), "/1/tree", "/2/tree"));
+    get_world().advance_time(seed * 3ms);
+    ASSERT_OK(get_reader().run(get_reader().get_client().rename(operation)));
+    ASSERT_TRUE(get_world().run_until_complete(move, 60s));
+    get_world().advance_time(2s);
+    check_shards();
+    EXPECT_EQ(get_stored_retention("/2/tree/empty/a/b"), 3600);
+  }
+}
+
 TEST_F(TrashTest, RestoredTreeInheritsTheRetention) {
   add_tree();
   ASSERT_OK(get_writer().run(remove_tree(get_writer(), "/1/tree")));
