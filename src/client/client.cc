@@ -530,11 +530,14 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
       inode->starved_read_count -= starved_count;
       if (starved_count > 0) inode->changed.notify_all();
     };
-    const TimePoint start_time = components_->loop.get_time();
+    std::optional<TimePoint> miss_time;
+    if (components_->images.is_miss(*file, request.offset, end)) {
+      miss_time = components_->loop.get_time();
+    }
     Result<ReadResult> result =
         co_await components_->reader.read(token, request.offset, request.size);
     components_->follower.record_read(*inode, request.offset, request.size);
-    if (result) components_->images.record_read(token, *file, request.offset, end, start_time);
+    if (result) components_->images.record_read(token, *file, request.offset, end, miss_time);
     // A fetch that delivers nothing may never end, so no revoke must wait for the next one.
     preempted_count = inode->discarded_chunk_count > discarded_count ? preempted_count + 1 : 0;
     if (has_error(result, ErrorCode::kStaleFill)) continue;

@@ -1,10 +1,11 @@
 #pragma once
 
 #include "client/cached_inode.h"
-#include "client/read/image_prefetch_state.h"
 #include "client/read/read_ahead_planner.h"
 
 namespace capfs {
+
+struct ImagePrefetchState;
 
 // The state behind a FileHandle. It keeps the inode, and so its pin, in the table.
 struct OpenFile {

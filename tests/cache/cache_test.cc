@@ -38,6 +38,22 @@ TEST_F(CacheTest, BlocksKeepTheirEncodingAcrossExtentsAndARestart) {
   }
 }
 
+TEST_F(CacheTest, SliceWithoutPlainBytesIsDecodedForEachRead) {
+  options.memory_bytes = 16 * kMiB;
+  restart();
+  const ChunkSlice chunk = make_encoded_chunk("tzrtt", 5000);
+  ChunkSlice encoded_chunk = chunk;
+  encoded_chunk.data = {};
+  insert_and_flush(encoded_chunk);
+  for (const BlockRange blocks : {BlockRange{0, 1}, {1, 2}, {2, 3}, {3, 5}, chunk.blocks}) {
+    EXPECT_TRUE(read_and_verify(chunk.slice_blocks(blocks)));
+  }
+  EXPECT_EQ(metrics->get_value("capfs_cache_reads_total", {{"result", "disk_hit"}}), 0);
+  EXPECT_LT(metrics->get_value("capfs_cache_memory_bytes"), chunk.chunk_size);
+  restart();
+  EXPECT_TRUE(read_and_verify(chunk));
+}
+
 TEST_F(CacheTest, DamageToAnyByteOfAnEncodedExtentIsAMiss) {
   ChunkSlice chunk = make_encoded_chunk("zt", 400);
   chunk.piece_list.clear();

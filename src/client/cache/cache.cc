@@ -29,11 +29,16 @@ bool is_valid_range(BlockRange blocks, uint32_t block_count) {
   return blocks.begin < blocks.end && blocks.end <= std::min(block_count, kMaxBlockCount);
 }
 
+bool is_encoded_only(const ChunkSlice& slice) {
+  return slice.data.empty() && !slice.encoded.sizes.empty();
+}
+
 void check_slice(const ChunkSlice& slice) {
   const uint32_t block_count = get_block_count(slice.chunk_size);
   CAPFS_CHECK(block_count <= kMaxBlockCount && is_valid_range(slice.blocks, block_count) &&
                   slice.block_hashes.size() == block_count * sizeof(Blake3) &&
-                  slice.data.size() == slice.blocks.get_byte_count(slice.chunk_size),
+                  (is_encoded_only(slice) ||
+                   slice.data.size() == slice.blocks.get_byte_count(slice.chunk_size)),
               "unverified slice: chunk_size={} blocks=[{},{}) data_size={}", slice.chunk_size,
               slice.blocks.begin, slice.blocks.end, slice.data.size());
 }
@@ -234,12 +239,23 @@ class TieredCache final : public Cache {
     return run->slice_blocks(blocks.begin, blocks.end);
   }
 
+  // The plain bytes are not retained, because they would displace several encoded blocks.
+  Task<std::optional<BlockRun>> decode_run(BlockRun run) {
+    const uint32_t size = run.slice.blocks.get_byte_count(run.slice.chunk_size);
+    Result<Buffer> data = co_await run_computation(
+        &loop_, size, [encoded = run.slice.encoded, size] { return decode_blocks(encoded, size); });
+    if (!data) co_return std::nullopt;
+    run.slice.data = *std::move(data);
+    co_return run;
+  }
+
   Task<std::optional<ChunkSlice>> read_entry(EntryKey key, BlockRange blocks) {
     std::vector<ChunkSlice> parts;
     Counter* hit_counter = &memory_hits_;
     const CacheReadDeadline deadline{loop_.get_time()};
     while (blocks.begin < blocks.end) {
       std::optional<BlockRun> run = find_resident_run(key, blocks);
+      if (run && is_encoded_only(run->slice)) run = co_await decode_run(*std::move(run));
       if (!run) {
         if (contains_entry(key, blocks))
           run = co_await read_from_disk(key, blocks, ReadStage::kHashed, deadline);

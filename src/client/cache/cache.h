@@ -74,7 +74,7 @@ class Cache {
                                                       CacheReadDeadline deadline) = 0;
   // Returns true if the index of either tier has all of `blocks`. A read may still miss.
   virtual bool contains_blocks(const Digest& digest, BlockRange blocks) const = 0;
-  // Makes the verified `slice` readable at once, and writes it to disk in the background.
+  // Makes the verified `slice` readable at once, also if only encoded, and queues its disk write.
   virtual void insert_blocks(ChunkSlice slice) = 0;
   // Like insert_blocks() for a whole `chunk`. If the disk has enough of the sources in
   // `derivation`, it stores references to them instead of the blocks.

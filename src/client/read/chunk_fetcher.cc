@@ -58,7 +58,7 @@ Task<Result<Buffer>> ChunkFetcher::fetch_extent(FillToken token, proto::Extent e
   if (!extent.has_chunk()) co_return Buffer::copy_from(extent.inline_data());
   CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(extent.chunk().digest()));
   const BlockRange blocks = get_extent_blocks(extent);
-  record_scan(token.get_inode(), extent);
+  if (purpose != FetchPurpose::kImagePrefetch) record_scan(token.get_inode(), extent);
   while (true) {
     std::shared_ptr<Transfer> transfer = find_transfer(digest, blocks);
     const bool is_own_transfer = !transfer;
@@ -223,7 +223,7 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
     membership.route = *transfer->stripe_route;
   } else if (purpose == FetchPurpose::kRelay) {
     CAPFS_CO_ASSIGN_OR_RETURN(membership, peers_->swarms->find_relay_route(inode, extent));
-  } else if (is_whole_chunk) {
+  } else if (is_whole_chunk && purpose != FetchPurpose::kImagePrefetch) {
     membership = co_await peers_->swarms->find_route(&inode, &extent);
   }
   transfer->rank = membership.route.get_rank();

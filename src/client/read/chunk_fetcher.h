@@ -12,7 +12,13 @@
 
 namespace capfs {
 
-enum class FetchPurpose : uint8_t { kDemand, kReadAhead, kRelay };
+enum class FetchPurpose : uint8_t {
+  kDemand,
+  kReadAhead,
+  kRelay,
+  // Has the priority of read-ahead, and the sources of a partial read.
+  kImagePrefetch,
+};
 
 // The only path from the caches, the peers and the data servers to file data. Concurrent fetches
 // of the same blocks share one transfer.

@@ -230,11 +230,10 @@ Task<> FileReader::prefetch_range(FillToken token, uint64_t begin, uint64_t end,
   if (extents) std::ignore = co_await prefetch_extents(token, *extents);
 }
 
-Task<Result<void>> FileReader::prefetch_extents(FillToken token,
-                                                std::vector<proto::Extent> extents) {
+Task<Result<void>> FileReader::prefetch_extents(FillToken token, std::vector<proto::Extent> extents,
+                                                FetchPurpose purpose) {
   ByteMap unused_bytes;
-  co_return co_await fetch_extents(token, merge_chunk_extents(extents), &unused_bytes,
-                                   FetchPurpose::kReadAhead);
+  co_return co_await fetch_extents(token, merge_chunk_extents(extents), &unused_bytes, purpose);
 }
 
 }  // namespace capfs

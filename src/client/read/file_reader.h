@@ -23,7 +23,8 @@ class FileReader {
   Task<Result<void>> fetch_extents(FillToken token, std::vector<proto::Extent> extents,
                                    ByteMap* output, FetchPurpose purpose = FetchPurpose::kDemand);
   // Fetches `extents`, which are in one segment, into the cache.
-  Task<Result<void>> prefetch_extents(FillToken token, std::vector<proto::Extent> extents);
+  Task<Result<void>> prefetch_extents(FillToken token, std::vector<proto::Extent> extents,
+                                      FetchPurpose purpose = FetchPurpose::kReadAhead);
   // Starts the fetches beyond the read-ahead that the other members of the file's swarm wait for.
   // Call when the read-ahead advances.
   void start_early_fetches(const FillToken& token);

@@ -1,37 +1,95 @@
 #include "client/read/image_prefetcher.h"
 
+#include <cmath>
+#include <map>
+#include <set>
+
 #include "client/read/cached_extent.h"
 #include "protocol/limits.h"
 
 namespace capfs {
 namespace {
 
-// Assumed until a probe has measured the rate. A client cannot decode and verify more.
-constexpr double kMaxBytesPerSecond = 4e9;
 // Mounting a file system and reading a few files stays below this.
-constexpr uint64_t kMinScatteredReadCount = 128;
-constexpr uint64_t kMaxScatteredBytes = 4 * kMiB;
-// Reads continue during the prefetch, and find half of their blocks cached.
-constexpr double kPrefetchCostFactor = 0.5;
-// Each probe has twice the size of the previous one, until round trips are a small part of it.
-constexpr uint64_t kFirstProbeBytes = 4 * kMiB;
-constexpr Duration kMinProbeDuration = 50ms;
-// The decision is repeated after this many bytes, because other readers may lower the rate.
-constexpr uint64_t kBatchBytes = 128 * kMiB;
-constexpr Duration kIdleTimeout = 2s;
-// More readers compete for the same servers, so whole copies would delay their demand reads.
+constexpr uint64_t kMinMissCount = 32;
+// A short job in a writable clone fetches only the blocks that it reads.
+constexpr uint64_t kMinWritableMissCount = 128;
+// A miss adds to the density of this many segments on each side, with weights that fall linearly.
+constexpr uint64_t kNeighborCount = 8;
+// A segment is fetched once its misses so far have taken this share of its cost. It is below 1,
+// because reads continue during the prefetch.
+constexpr double kPrefetchCostFactor = 0.25;
+// More readers compete for the same servers and peers, so they fetch only dense ranges.
 constexpr uint64_t kMaxReaderCount = 4;
+constexpr double kMinSharedDensity = 0.5;
 
-// True if the scattered reads have waited for longer than the rest of the image would cost.
-bool is_profitable(const ImagePrefetchState& state, const proto::Attributes& image) {
-  const uint64_t remaining_bytes =
-      image.allocated_bytes() - std::min(image.allocated_bytes(), state.passed_bytes);
-  return std::chrono::duration<double>(state.wait_time).count() *
-             state.bytes_per_second.value_or(kMaxBytesPerSecond) >=
-         kPrefetchCostFactor * static_cast<double>(remaining_bytes);
-}
+// A larger read measures the link's rate instead of the latency.
+constexpr uint64_t kMaxLatencySampleBytes = 2 * uint64_t{kBlockSize};
+constexpr int64_t kSampleCount = 8;
+// The window shrinks while a segment takes this much longer than two misses.
+constexpr Duration kTargetDelayMargin = 4ms;
+constexpr double kInitialWindowSize = 2;
+constexpr double kMaxWindowSize = 16;
+constexpr Duration kIdleTimeout = 2s;
+// One slow fetch must not disable the prefetch for the life of the mount.
+constexpr Duration kCostLifetime = 5s;
+// Such a chunk stays in memory. Ranges of small files have the most reads, and much padding.
+constexpr size_t kMinResidentCompressionRatio = 3;
 
 }  // namespace
+
+struct ImagePrefetchState {
+  void add_miss(uint64_t segment_index, uint64_t segment_count) {
+    ++miss_count;
+    const uint64_t end = std::min(segment_count, segment_index + kNeighborCount + 1);
+    for (uint64_t index = segment_index - std::min(segment_index, kNeighborCount); index < end;
+         ++index) {
+      if (pending_segments.contains(index)) continue;
+      const uint64_t distance = std::max(index, segment_index) - std::min(index, segment_index);
+      double& density = densities[index];
+      candidates.erase({density, index});
+      density += static_cast<double>(kNeighborCount + 1 - distance) /
+                 static_cast<double>((kNeighborCount + 1) * (kNeighborCount + 1));
+      candidates.emplace(density, index);
+    }
+  }
+
+  void record_miss_latency(Duration latency) {
+    mean_latency += (latency - mean_latency) / std::min(++latency_count, kSampleCount);
+    // The queues that any reader's prefetch causes must not justify more of it.
+    if (latency_count >= kSampleCount)
+      miss_latency = std::min(miss_latency.value_or(mean_latency), mean_latency);
+  }
+
+  void record_fetch(Duration duration, double max_window_size) {
+    if (duration > (2 * miss_latency.value()) + kTargetDelayMargin) {
+      window_size = std::max(1.0, window_size - 0.5);
+    } else if (2 * worker_count + 1 >= window_size) {
+      window_size = std::min(max_window_size, window_size + 1);
+    }
+    const std::chrono::duration<double> cost = duration / std::floor(window_size);
+    segment_cost += (cost - segment_cost) / std::min(++fetch_count, kSampleCount);
+  }
+
+  uint64_t last_read_end = 0;
+  TimePoint last_read_time;
+  uint64_t miss_count = 0;
+  uint64_t min_miss_count = 0;
+  int64_t latency_count = 0;
+  Duration mean_latency{};               // Of small misses; a moving average.
+  std::optional<Duration> miss_latency;  // Its minimum.
+
+  // Misses per segment, by segment index, and the same pairs by density.
+  std::map<uint64_t, double> densities;
+  std::set<std::pair<double, uint64_t>> candidates;
+  std::set<uint64_t> pending_segments;
+
+  double window_size = 0;  // In segments.
+  int worker_count = 0;
+  int64_t fetch_count = 0;
+  TimePoint last_fetch_time;
+  std::chrono::duration<double> segment_cost{};  // A moving average of the time per segment.
+};
 
 ImagePrefetcher::ImagePrefetcher(EventLoop& loop, MetadataFetcher& metadata, FileReader& reader,
                                  Cache& cache, const StripeTable* stripes, Metrics& metrics,
@@ -45,92 +103,113 @@ ImagePrefetcher::ImagePrefetcher(EventLoop& loop, MetadataFetcher& metadata, Fil
           metrics.add_counter("capfs_client_image_prefetch_bytes_total",
                               "Bytes of mounted images fetched in the background")),
       max_image_bytes_(options.read_ahead_bytes < kSegmentSize ? 0 : options.disk_cache_bytes / 2),
-      window_size_(options.read_ahead_bytes),
-      window_bytes_(loop, window_size_) {}
+      max_window_size_(
+          std::min(kMaxWindowSize, static_cast<double>(options.read_ahead_bytes) / kSegmentSize)) {}
+
+bool ImagePrefetcher::is_miss(const OpenFile& file, uint64_t begin, uint64_t end) const {
+  const CachedInode& inode = *file.inode;
+  if (!file.is_version_pinned || inode.attributes.allocated_bytes() > max_image_bytes_ ||
+      (file.image_prefetch &&
+       file.image_prefetch->pending_segments.contains(begin / kSegmentSize))) {
+    return false;
+  }
+  return !std::ranges::all_of(
+      inode.reads.extents.find_extents(begin, end),
+      [this](const proto::Extent& extent) { return is_cached(cache_, extent); });
+}
 
 void ImagePrefetcher::record_read(const FillToken& token, OpenFile& file, uint64_t begin,
-                                  uint64_t end, TimePoint start_time) {
-  const CachedInode& inode = token.get_inode();
-  if (!file.is_version_pinned || inode.attributes.allocated_bytes() > max_image_bytes_) return;
-  if (!file.image_prefetch) file.image_prefetch = std::make_shared<ImagePrefetchState>();
+                                  uint64_t end, std::optional<TimePoint> miss_time) {
+  if (!file.image_prefetch) {
+    if (!miss_time) return;
+    file.image_prefetch = std::make_shared<ImagePrefetchState>();
+    file.image_prefetch->min_miss_count = file.is_writable ? kMinWritableMissCount : kMinMissCount;
+    file.image_prefetch->window_size = std::min(kInitialWindowSize, max_window_size_);
+  }
   ImagePrefetchState& state = *file.image_prefetch;
-  const TimePoint now = loop_.get_time();
-  // Concurrent reads count their common wait once. A long sequence has the read-ahead.
-  const TimePoint wait_start_time = std::max(start_time, std::exchange(state.last_read_time, now));
-  if (std::exchange(state.last_read_end, end) != begin) state.sequence_offset = begin;
-  if (begin > state.sequence_offset + kMaxScatteredBytes) return;
-  state.wait_time += now - wait_start_time;
-  if (++state.scattered_read_count < kMinScatteredReadCount || state.is_running ||
-      state.next_offset >= inode.attributes.size() || !is_profitable(state, inode.attributes) ||
-      has_many_readers(inode)) {
-    return;
-  }
-  state.is_running = true;
-  tasks_.spawn(run_prefetch(token, file.image_prefetch));
-}
-
-bool ImagePrefetcher::has_many_readers(const CachedInode& inode) const {
-  return stripes_ != nullptr && stripes_->count_readers(inode) > kMaxReaderCount;
-}
-
-Task<> ImagePrefetcher::run_prefetch(FillToken token, StatePointer state) {
-  const proto::Attributes& image = token.get_inode().attributes;
-  const auto is_useful = [&] {
-    return !token.is_stale() && !has_many_readers(token.get_inode()) &&
-           state->next_offset < image.size() &&
-           loop_.get_time() < state->last_read_time + kIdleTimeout;
-  };
-  if (!state->bytes_per_second) {
-    for (uint64_t size = kFirstProbeBytes; size < kBatchBytes && is_useful(); size *= 2) {
-      const TimePoint start_time = loop_.get_time();
-      co_await fetch_batch(token, state, size);
-      if (loop_.get_time() - start_time >= kMinProbeDuration) break;
+  state.last_read_time = loop_.get_time();
+  // A sequence has the read-ahead.
+  if (std::exchange(state.last_read_end, end) != begin && miss_time) {
+    state.add_miss(begin / kSegmentSize,
+                   divide_rounding_up(token.get_inode().attributes.size(), kSegmentSize));
+    if (end - begin <= kMaxLatencySampleBytes) {
+      state.record_miss_latency(state.last_read_time - *miss_time);
     }
   }
-  while (is_useful() && is_profitable(*state, image)) {
-    co_await fetch_batch(token, state, kBatchBytes);
+  if (state.worker_count == 0 && state.last_read_time > state.last_fetch_time + kCostLifetime) {
+    state.fetch_count = 0;
+    state.segment_cost = {};
   }
-  state->is_running = false;
+  start_workers(token, file.image_prefetch);
 }
 
-Task<> ImagePrefetcher::fetch_batch(FillToken token, StatePointer state, uint64_t byte_count) {
-  const TimePoint start_time = loop_.get_time();
-  const CachedInode& inode = token.get_inode();
-  uint64_t fetched_bytes = 0;
-  while (fetched_bytes < byte_count && state->next_offset < inode.attributes.size() &&
-         loop_.get_time() < state->last_read_time + kIdleTimeout) {
-    Semaphore::Permit permit = co_await window_bytes_.acquire(kSegmentSize);
-    // A chunk that does not reach the disk would have to be fetched again.
-    co_await cache_.wait_for_write_capacity();
-    auto extents = co_await metadata_.find_extents(token, state->next_offset,
-                                                   state->next_offset + kSegmentSize);
-    if (token.is_stale()) break;
-    state->next_offset += kSegmentSize;
-    if (!extents) continue;
-    for (const proto::Extent& extent : *extents) state->passed_bytes += extent.length();
-    std::erase_if(*extents,
-                  [this](const proto::Extent& extent) { return is_cached(cache_, extent); });
-    if (extents->empty()) continue;
-    for (const proto::Extent& extent : *extents) fetched_bytes += extent.length();
-    tasks_.spawn(fetch_segment(token, *std::move(extents), std::move(permit)));
+bool ImagePrefetcher::should_fetch_segment(const FillToken& token,
+                                           const ImagePrefetchState& state) const {
+  if (state.miss_count < state.min_miss_count || !state.miss_latency || state.candidates.empty() ||
+      token.is_stale() || loop_.get_time() >= state.last_read_time + kIdleTimeout) {
+    return false;
   }
-  // The whole window is free once every fetch has finished.
-  co_await window_bytes_.acquire(window_size_);
-  const double seconds = std::chrono::duration<double>(loop_.get_time() - start_time).count();
-  if (fetched_bytes > 0 && seconds > 0) {
-    state->bytes_per_second = static_cast<double>(fetched_bytes) / seconds;
+  const double density = state.candidates.rbegin()->first;
+  return density * *state.miss_latency >= kPrefetchCostFactor * state.segment_cost &&
+         (density >= kMinSharedDensity || stripes_ == nullptr ||
+          stripes_->count_readers(token.get_inode()) <= kMaxReaderCount);
+}
+
+void ImagePrefetcher::start_workers(const FillToken& token, const StatePointer& state) {
+  while (state->worker_count + 1 <= state->window_size && should_fetch_segment(token, *state)) {
+    ++state->worker_count;
+    tasks_.spawn(run_worker(token, state));
   }
 }
 
-Task<> ImagePrefetcher::fetch_segment(FillToken token, std::vector<proto::Extent> extents,
-                                      [[maybe_unused]] Semaphore::Permit permit) {
-  if (!co_await reader_.prefetch_extents(token, extents)) co_return;
-  for (const proto::Extent& extent : extents) {
+Task<> ImagePrefetcher::run_worker(FillToken token, StatePointer state) {
+  while (state->worker_count <= state->window_size && should_fetch_segment(token, *state)) {
+    const uint64_t segment_index =
+        state->candidates.extract(std::prev(state->candidates.end())).value().second;
+    state->densities.erase(segment_index);
+    state->pending_segments.insert(segment_index);
+    const TimePoint start_time = loop_.get_time();
+    const bool has_fetched = co_await fetch_segment(token, segment_index);
+    state->pending_segments.erase(segment_index);
+    if (!has_fetched) continue;
+    state->last_fetch_time = loop_.get_time();
+    state->record_fetch(state->last_fetch_time - start_time, max_window_size_);
+    start_workers(token, state);
+  }
+  --state->worker_count;
+}
+
+Task<bool> ImagePrefetcher::fetch_segment(FillToken token, uint64_t segment_index) {
+  const uint64_t offset = segment_index * kSegmentSize;
+  auto extents = co_await metadata_.find_extents(token, offset, offset + kSegmentSize);
+  if (!extents) co_return false;
+  std::erase_if(*extents,
+                [this](const proto::Extent& extent) { return is_cached(cache_, extent); });
+  if (extents->empty()) co_return false;
+  // A chunk that does not reach the disk would have to be fetched again.
+  co_await cache_.wait_for_write_capacity();
+  if (!co_await reader_.prefetch_extents(token, *extents, FetchPurpose::kImagePrefetch)) {
+    co_return false;
+  }
+  for (const proto::Extent& extent : *extents) {
     prefetched_byte_count_.Increment(extent.length());
-    if (const Result<Digest> digest = parse_digest(extent.chunk().digest())) {
-      cache_.release_memory(*digest);
-    }
+    co_await reduce_memory(extent);
   }
+  co_return true;
+}
+
+Task<> ImagePrefetcher::reduce_memory(proto::Extent extent) {
+  const Result<Digest> digest = parse_digest(extent.chunk().digest());
+  if (!digest) co_return;
+  std::optional<ChunkSlice> slice =
+      co_await cache_.read_blocks(*digest, extent.chunk().size(), get_extent_blocks(extent));
+  cache_.release_memory(*digest);
+  if (!slice || slice->encoded.sizes.empty() ||
+      slice->encoded.bytes.size() * kMinResidentCompressionRatio > slice->data.size()) {
+    co_return;
+  }
+  slice->data = {};
+  cache_.insert_blocks(*std::move(slice));
 }
 
 }  // namespace capfs
