@@ -328,6 +328,8 @@ void InodeTable::record_loss(CachedInode& inode) {
   get_loss_flag() = true;
   lost_inode_ids_.insert(inode.id);
   if (!inode.link_hints.empty()) lost_link_hints_[inode.id] = inode.link_hints;
+  // A loss changes the file's content too. The observer records the failed handles for a restart.
+  observe_version(inode, /*is_external=*/false);
 }
 
 void InodeTable::forget_loss(InodeId inode_id) {

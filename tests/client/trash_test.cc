@@ -376,6 +376,34 @@ TEST_F(TrashTest, TreeThatMovesDuringTheScanInheritsTheRetention) {
   }
 }
 
+TEST_F(TrashTest, DirectoryThatIsRenamedBehindTheScanInheritsTheRetention) {
+  set_retention("/2", 3600);
+  add_directory("/1/tree", 2);
+  set_retention("/1/tree", 3600);
+  add_directory("/1/tree/work", 3);
+  // One round of the scan reads 512 entries.
+  for (int index = 0; index < 520; ++index) add_file(fmt::format("/1/tree/work/f{}", index), 3);
+  add_directory("/1/tree/work/z", 0);
+  proto::RenameOperation operation;
+  operation.set_source_parent_id(get_inode_id("/1/tree/work"));
+  operation.set_source_name("z");
+  operation.set_destination_parent_id(operation.source_parent_id());
+  operation.set_destination_name("a");
+  for (Duration delay = 0ms; delay < 60ms; delay += 1ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", delay / 1ms));
+    set_retention("/1/tree/work/z", 0);
+    const auto move = get_writer().start(rename_path(get_writer(), "/1/tree", "/2/tree"));
+    get_world().advance_time(delay);
+    ASSERT_OK(get_reader().run(get_reader().get_client().rename(operation)));
+    ASSERT_TRUE(get_world().run_until_complete(move, 60s));
+    get_world().advance_time(1s);
+    check_shards();
+    EXPECT_EQ(get_stored_retention("/2/tree/work/a"), 3600);
+    ASSERT_OK(get_writer().run(rename_path(get_writer(), "/2/tree/work/a", "/2/tree/work/z")));
+    ASSERT_OK(get_writer().run(rename_path(get_writer(), "/2/tree", "/1/tree")));
+  }
+}
+
 TEST_F(TrashTest, RestoredTreeInheritsTheRetention) {
   add_tree();
   ASSERT_OK(get_writer().run(remove_tree(get_writer(), "/1/tree")));

@@ -116,6 +116,7 @@ void MountRecorder::copy_handle_state(FileHandle handle, HandleRecord& record) c
 void MountRecorder::record_version(InodeId inode_id) {
   change_file_handles(inode_id, [this](FileHandle handle, HandleRecord& record) {
     record.image_version = client_.get_pinned_version(handle);
+    copy_handle_state(handle, record);
   });
 }
 

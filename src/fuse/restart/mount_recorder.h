@@ -33,7 +33,7 @@ class MountRecorder {
   void add_handle(FileHandle handle, HandleRecord record);
   void change_handle(FileHandle handle, const std::function<void(HandleRecord&)>& change);
   void remove_handle(FileHandle handle);
-  // Call for each new data version of an open file.
+  // Call for each new data version of an open file, and for each loss of its writes.
   void record_version(InodeId inode_id);
   // Call after the client has accepted a write.
   void record_write(InodeId inode_id);

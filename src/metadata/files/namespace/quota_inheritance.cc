@@ -162,6 +162,11 @@ void inherit_trash_retention(uint32_t seconds, Attributes& inode) {
 void inherit_tree_retention(uint32_t seconds, Attributes& directory) {
   directory.mutable_policy()->set_trash_retention_seconds(
       std::max(seconds, directory.policy().trash_retention_seconds()));
+  // A transaction that was planned before this can move an entry behind the scan's cursor. The new
+  // version makes its commit restart the scan.
+  if (!directory.passes_trash_retention()) {
+    directory.mutable_directory_quota()->set_version(directory.directory_quota().version() + 1);
+  }
   pass_trash_retention(directory);
 }
 
