@@ -14,3 +14,7 @@ The script that first showed KB761 on real processes needed 19 rounds and 111 s,
 
 **What remains of KB761**, by the code. A move to another parent reads its old ancestors from the bottom up. If a whole step of the scan commits between two of those reads, it sees no running scan.
 A directory that has enough then keeps the shorter retentions below it. The fix is a second read from the top down, as in the review of provisional entries; a transaction's plan reads each record only once.
+
+**KB763**, from the same test. With 8,192 synced mapped files, the watchdog's table is full, and a further `fsync` of one drops its mark. A crash then had the effect of KB713.
+The daemon now records the file as unsaved after that `fsync`, so its descriptors fail. The file still becomes incomplete: keeping the old mark would skip the check that the file has only one node.
+The script that showed it passes with the fix. It takes 95 s and 16,000 descriptors, so the suite has no test of this.

@@ -264,6 +264,8 @@ HandlerTask HandleHandlers::sync_file(Request* request, NodePointer node, FileHa
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.pinned_pages.prepare_sync(node->inode_id));
   co_await context_.mappings.release_if_unmapped(node, request->get_header().pid);
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.client.sync(handle));
+  // A sync renews the mark of a mapped file, which fails if the watchdog's table is full.
+  context_.recorder.record_if_unsaved(node->inode_id);
   context_.recorder.update_file(node->inode_id);
   co_return {};
 }
