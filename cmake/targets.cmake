@@ -2,6 +2,23 @@ set(CAPFS_GENERATED_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${CAPFS_GENERATED_DIRECTORY})
 file(GLOB_RECURSE CAPFS_ALL_PROTO_FILES CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.proto)
 
+# With sanitizers, compiles up to 12 sources of the target at once, which parses and instantiates
+# their headers once. Other builds compile each source alone, and so find missing includes.
+function(capfs_group_sources target)
+  if(NOT CAPFS_SANITIZERS)
+    return()
+  endif()
+  get_target_property(sources ${target} SOURCES)
+  list(FILTER sources EXCLUDE REGEX "\\.(pb\\.cc|h)$")
+  execute_process(COMMAND python3 -B ${PROJECT_SOURCE_DIR}/scripts/group_sources.py ${sources}
+                  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR} OUTPUT_VARIABLE groups
+                  COMMAND_ERROR_IS_FATAL ANY)
+  foreach(source group IN ZIP_LISTS sources groups)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP group${group})
+  endforeach()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+endfunction()
+
 # Adds the library capfs_${name} from the .cc and .proto files below src/${name}. The remaining
 # arguments are its dependencies.
 function(capfs_add_layer name)
@@ -24,6 +41,7 @@ function(capfs_add_layer name)
     return()
   endif()
   add_library(capfs_${name} STATIC ${sources})
+  capfs_group_sources(capfs_${name})
   target_include_directories(capfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(capfs_${name} SYSTEM PUBLIC ${CAPFS_GENERATED_DIRECTORY})
   target_link_libraries(capfs_${name} PUBLIC ${ARGN})
@@ -34,6 +52,7 @@ endfunction()
 function(capfs_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
+  capfs_group_sources(${name}_test)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   # tests/runner limits the number of real clusters, and gives them their own cores.

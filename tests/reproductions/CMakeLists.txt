@@ -29,5 +29,6 @@ foreach(script IN LISTS scripts)
     list(APPEND properties RUN_SERIAL TRUE)
   endif()
   set_tests_properties(${test_names} PROPERTIES LABELS reproductions RESOURCE_GROUPS clusters:1
-                       SKIP_REGULAR_EXPRESSION "The reproductions need root" ${properties})
+                       SKIP_REGULAR_EXPRESSION "The reproductions need root|SKIPPED: core_count="
+                       ${properties})
 endforeach()

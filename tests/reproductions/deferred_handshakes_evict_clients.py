@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Serial: its load needs nine cores
+# Serial: its load needs nine cores, and four more stay free for the mounts
 """A restart of the metadata servers under overload delays clients, but ends no session.
 
 As in docs/failures.md, the three metadata servers share one core under `capfs bench opens`, here with 1,000 clients. Four
@@ -15,7 +15,7 @@ import signal
 import subprocess
 import time
 
-from harness import CAPFS, ChildCall, Result, require_condition, run_command, run_reproduction, wait_until
+from harness import CAPFS, ChildCall, Result, require_condition, require_core_count, run_command, run_reproduction, wait_until
 
 MOUNT_COUNT = 4
 DURATION_SECONDS = 55
@@ -89,4 +89,5 @@ def check_sessions(cluster):
                   f"evicted_sessions={len(evictions)} failed_writers={failure_count} of {len(writers)} {set(outcomes)}")
 
 
+require_core_count(13)
 run_reproduction(check_sessions, "--mounts", str(MOUNT_COUNT), timeout_seconds=240)

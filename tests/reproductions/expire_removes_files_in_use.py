@@ -12,7 +12,8 @@ shard. Correct: `expire` removes only the one file that was not read. WITHOUT_TR
 import os
 import time
 
-from harness import CAPFS, ChildCall, compare_values, require_condition, run_command, run_reproduction, wait_until
+from harness import (CAPFS, ChildCall, compare_values, require_condition, require_core_count, run_command,
+                     run_reproduction, wait_until)
 from support_expiry import use_past_clock
 from support_metadata import get_status
 
@@ -96,4 +97,6 @@ def check_behavior(cluster):
     return compare_values(f"remaining_count={FILE_COUNT}", f"remaining_count={remaining_count}")
 
 
+if HAS_LOAD_TRIGGER:
+    require_core_count(16)
 run_reproduction(check_behavior, "--shards", "1", timeout_seconds=900)

@@ -1,4 +1,4 @@
-"""Runs one reproduction on a new `capfs dev` cluster. Exit status: 0 correct, 1 fault, 2 setup error."""
+"""Runs one reproduction on a new `capfs dev` cluster. Exit status: 0 correct, 1 fault, 2 setup error, 77 skipped."""
 import contextlib
 import ctypes
 import errno
@@ -18,6 +18,7 @@ from typing import NamedTuple
 CAPFS = Path(os.environ.get("CAPFS", "build/bin/capfs")).absolute()
 LIBC = ctypes.CDLL(None, use_errno=True)
 MNT_FORCE, MNT_DETACH = 1, 2
+SKIPPED_EXIT_STATUS = 77
 TIMED_OUT = "timed out"
 HARNESS_TIMEOUT_PREFIX = "a result of the whole script within"
 
@@ -39,6 +40,13 @@ def compare_values(expected, actual):
 def require_condition(condition, message):
     if not condition:
         raise SetupError(message)
+
+
+def require_core_count(min_core_count):
+    """Skips the script on a machine that cannot generate its load."""
+    if (core_count := len(os.sched_getaffinity(0))) < min_core_count:
+        print(f"SKIPPED: core_count={core_count} is below min_core_count={min_core_count}")
+        sys.exit(SKIPPED_EXIT_STATUS)
 
 
 def wait_until(predicate, timeout_seconds=20):

@@ -14,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import HARNESS_TIMEOUT_PREFIX
+from harness import HARNESS_TIMEOUT_PREFIX, SKIPPED_EXIT_STATUS
 
 HARNESS_DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_SECONDS = 900
@@ -24,6 +24,7 @@ OUTPUT_LINE_LIMIT = 40
 
 class Verdict(enum.Enum):
     PASSED = "passed"
+    SKIPPED = "skipped"
     EXPECTED_FAILURE = "expected failure"
     RACE_NOT_HIT = "expected failure, race not hit"
     FAILED = "FAILED"
@@ -38,6 +39,8 @@ def find_marker(script_path: Path, name: str) -> str | None:
 
 def get_verdict(exit_status: int | None, last_line: str, expected_failure: str | None) -> Verdict:
     """Only a fault that the script itself reports can be an expected failure."""
+    if exit_status == SKIPPED_EXIT_STATUS and last_line.startswith("SKIPPED: "):
+        return Verdict.SKIPPED
     if exit_status == 0 and last_line.startswith("CORRECT: "):
         if expected_failure is None:
             return Verdict.PASSED
@@ -108,10 +111,10 @@ def main() -> int:
     verdicts = run_scripts([arguments.directory / f"{name}.py" for name in names], arguments.jobs)
     failed_names = [path.stem for path, verdict in verdicts.items()
                     if verdict in (Verdict.FAILED, Verdict.UNEXPECTED_PASS)]
-    passed_count = list(verdicts.values()).count(Verdict.PASSED)
-    print(f"Expected failures: {len(verdicts) - passed_count - len(failed_names)}")
+    passed_count, skipped_count = map(list(verdicts.values()).count, (Verdict.PASSED, Verdict.SKIPPED))
+    print(f"Expected failures: {len(verdicts) - passed_count - skipped_count - len(failed_names)}")
     print(f"Failed: {', '.join(failed_names) or 'none'}")
-    print(f"{passed_count} passed, {len(failed_names)} failed")
+    print(f"{passed_count} passed, {len(failed_names)} failed, {skipped_count} skipped")
     return 1 if failed_names else 0
 
 

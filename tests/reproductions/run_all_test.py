@@ -2,7 +2,7 @@
 """Shows that the runner fails for every outcome except a pass and a fault that is marked as expected."""
 import unittest
 
-from harness import HARNESS_TIMEOUT_PREFIX
+from harness import HARNESS_TIMEOUT_PREFIX, SKIPPED_EXIT_STATUS
 from run_all import Verdict, get_verdict
 
 
@@ -23,6 +23,11 @@ class VerdictTest(unittest.TestCase):
     def test_only_a_race_may_pass_although_it_is_marked(self) -> None:
         self.assertIs(get_verdict(0, "CORRECT: expected=1 actual=1", "KB1"), Verdict.UNEXPECTED_PASS)
         self.assertIs(get_verdict(0, "CORRECT: expected=1 actual=1", "KB1 (race)"), Verdict.RACE_NOT_HIT)
+
+    def test_skip_needs_its_exit_status_and_its_line(self) -> None:
+        self.assertIs(get_verdict(SKIPPED_EXIT_STATUS, "SKIPPED: core_count=8", None), Verdict.SKIPPED)
+        self.assertIs(get_verdict(SKIPPED_EXIT_STATUS, "", None), Verdict.FAILED)
+        self.assertIs(get_verdict(1, "SKIPPED: core_count=8", None), Verdict.FAILED)
 
 
 if __name__ == "__main__":

@@ -32,6 +32,8 @@ class Job:
     private_core_count: int = 0
     # The job uses all cores of its affinity mask.
     is_parallel: bool = False
+    # If set, the job runs in this cgroup, which gets only CPU time that other jobs do not use.
+    idle_cgroup: Path | None = None
     # A higher value starts earlier.
     priority: float = 0
     # Regular expressions for the output, with the meaning of CTest's properties.
@@ -82,11 +84,14 @@ def run_job(job: Job, cores: frozenset[int], log_directory: Path, cancellation: 
     """Runs `job` once, and keeps its output in `log_directory`."""
     start_time = time.monotonic()
     log_path = log_directory / (re.sub(r"[^\w.-]+", "_", job.name)[:240] + ".log")
+    command = ["taskset", "--cpu-list", ",".join(map(str, sorted(cores))), *job.command]
+    if job.idle_cgroup:
+        command = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(job.idle_cgroup / "cgroup.procs"), *command]
     # A pipe would remain open in child processes that are blocked on a mount.
     with log_path.open("w") as log_file:
-        process = subprocess.Popen(["taskset", "--cpu-list", ",".join(map(str, sorted(cores))), *job.command],
-                                   cwd=job.working_directory, stdin=subprocess.DEVNULL,
-                                   stdout=log_file, stderr=log_file, process_group=0)
+        # Linux divides the CPU time among sessions, so the busy threads of one job do not starve another.
+        process = subprocess.Popen(command, cwd=job.working_directory, stdin=subprocess.DEVNULL,
+                                   stdout=log_file, stderr=log_file, start_new_session=True)
         job.process_group_id = process.pid
         exit_status = None
         while exit_status is None and not cancellation.is_set() and time.monotonic() - start_time < job.timeout_seconds:

@@ -12,9 +12,10 @@ from threading import Event
 from typing import Callable, NamedTuple
 
 from ctest_jobs import list_test_jobs
+from idle_cgroup import create_idle_cgroup
 from job import Job, JobResult, Verdict, run_job, set_job_affinity
 from report import format_summary
-from scheduler import MAX_CLUSTER_COUNT, Scheduler
+from scheduler import MAX_CLUSTER_COUNT, MIN_CORE_COUNT_FOR_OVERLAP, Scheduler
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 LOG_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "test-logs"
@@ -86,7 +87,9 @@ def main() -> int:
     arguments, ctest_options = parser.parse_known_args()
     if arguments.core_count is not None and arguments.core_count < 1:
         parser.error(f"--core-count={arguments.core_count} is less than 1")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # A shell starts background commands with SIGINT ignored, which the tests would inherit.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
     os.environ["UBSAN_OPTIONS"] = "print_stacktrace=1"
     # The watchdog forks capfs-closer, which starts threads. TSan cannot check that process, and would end it.
     os.environ["TSAN_OPTIONS"] = f"suppressions='{REPOSITORY_DIRECTORY}/.ci/thread-sanitizer.supp' die_after_fork=0"
@@ -109,7 +112,12 @@ def main() -> int:
     except ValueError as error:
         parser.error(str(error))
     jobs = [*builds, *(make_parallel_job(program, [program]) for program in arguments.also_run), *test_jobs]
-    results = run_jobs(jobs, cores, list_dependent_jobs)
+    with create_idle_cgroup() as idle_cgroup:
+        # Builds and lint have no timeouts. Without cores of their own, they use what the clusters leave.
+        for job in jobs:
+            if job.is_parallel and len(cores) < MIN_CORE_COUNT_FOR_OVERLAP:
+                job.idle_cgroup = idle_cgroup
+        results = run_jobs(jobs, cores, list_dependent_jobs)
     print("\n".join(format_summary(results)))
     return 1 if any(result.verdict is Verdict.FAILED for result in results) else 0
 

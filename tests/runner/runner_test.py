@@ -51,13 +51,15 @@ class SchedulerTest(unittest.TestCase):
         for job, cores in running_jobs.items():
             for other, other_cores in running_jobs.items():
                 self.assertEqual(job.private_core_count, other.private_core_count)
-                if job is not other and (job.private_core_count or bool(job.resources) != bool(other.resources)):
+                is_mixed_pair = bool(job.resources) != bool(other.resources) and not (job.idle_cgroup or other.idle_cgroup)
+                if job is not other and (job.private_core_count or is_mixed_pair):
                     self.assertFalse(cores & other_cores)
 
     def test_each_job_starts_once_within_the_limits(self):
         job_options = [{}, {"is_parallel": True}, {"resources": {"clusters"}}, {"private_core_count": 4},
-                       {"resources": {"clusters", "disk_clusters"}}, {"private_core_count": 1000}]
-        for core_count in (1, 2, 15, 16, 32, 128):
+                       {"resources": {"clusters", "disk_clusters"}}, {"private_core_count": 1000},
+                       {"is_parallel": True, "idle_cgroup": Path("idle")}]
+        for core_count in (1, 2, 8, 15, 16, 32, 128):
             generator = random.Random(core_count)
             jobs = [Job(str(index), [], **generator.choice(job_options)) for index in range(300)]
             scheduler = Scheduler(list(range(core_count)))
@@ -80,6 +82,16 @@ class SchedulerTest(unittest.TestCase):
         self.assertEqual(scheduler.expand_parallel_jobs(), [])
         scheduler.finish_job(jobs[1])
         self.assertEqual(scheduler.expand_parallel_jobs(), jobs[:1])
+
+    def test_few_cores_overlap_only_idle_jobs_with_clusters(self):
+        builds = [Job(name, [], is_parallel=True, idle_cgroup=Path("idle")) for name in ("build", "lint")]
+        cluster, simulation = Job("cluster", [], resources={"clusters"}), Job("simulation", [])
+        scheduler = Scheduler(list(range(8)))
+        scheduler.add_jobs([*builds, simulation, cluster])
+        self.assertCountEqual(scheduler.start_jobs(), [builds[0], cluster])
+        for finished_job, expected_jobs in ((builds[0], builds[1:]), (builds[1], []), (cluster, [simulation])):
+            scheduler.finish_job(finished_job)
+            self.assertCountEqual(scheduler.start_jobs(), expected_jobs)
 
 
 class SummaryTest(unittest.TestCase):

@@ -11,14 +11,15 @@ MIN_CORE_COUNT_FOR_OVERLAP = 16
 
 
 class Scheduler:
-    """Jobs with resources never share a core with the others, which are bound by CPU time."""
+    """Jobs with resources share a core only with each other and with jobs in an idle cgroup."""
 
     def __init__(self, cores: list[int]) -> None:
         self.all_cores = frozenset(cores)
         has_overlap = len(cores) >= MIN_CORE_COUNT_FOR_OVERLAP
         self.compute_cores = frozenset(cores[:len(cores) * 3 // 8] if has_overlap else [])
         self.reserved_cores = self.all_cores - self.compute_cores
-        self.resource_limits = {"clusters": min(MAX_CLUSTER_COUNT, max(1, len(cores) * 7 // 10)),
+        # A cluster uses less than half a core on average.
+        self.resource_limits = {"clusters": min(MAX_CLUSTER_COUNT, len(self.reserved_cores) * 5 // 4),
                                 "disk_clusters": MAX_DISK_CLUSTER_COUNT}
         self.pending_jobs: list[Job] = []
         self.running_jobs: dict[Job, frozenset[int]] = {}
@@ -51,6 +52,8 @@ class Scheduler:
                 cores = None if shared_jobs else self.find_private_cores(job)
             elif job.resources:
                 cores = self.reserved_cores if self.has_resources(job) else None
+            elif job.idle_cgroup and self.has_compute_capacity(job, self.all_cores):
+                cores = self.all_cores
             elif compute_cores and self.has_compute_capacity(job, compute_cores):
                 cores = compute_cores
             else:
@@ -62,7 +65,8 @@ class Scheduler:
         return started_jobs
 
     def has_resources(self, job: Job) -> bool:
-        if any(not other.resources and cores == self.all_cores for other, cores in self.running_jobs.items()):
+        if any(not other.resources and not other.idle_cgroup and cores == self.all_cores
+               for other, cores in self.running_jobs.items()):
             return False
         used_counts = Counter(resource for other in self.running_jobs for resource in other.resources)
         return all(used_counts[resource] < self.resource_limits[resource] for resource in job.resources)

@@ -1,5 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(capfs_sim_checker STATIC ${sources})
+capfs_group_sources(capfs_sim_checker)
 target_include_directories(capfs_sim_checker PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(capfs_sim_checker PUBLIC capfs_protocol)
 add_subdirectory(tests)

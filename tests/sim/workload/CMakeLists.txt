@@ -1,6 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
 add_library(capfs_sim_workload STATIC ${sources})
+capfs_group_sources(capfs_sim_workload)
 target_link_libraries(capfs_sim_workload PUBLIC capfs_sim_checker capfs_sim_cluster)
 
 add_executable(capfs_simulate main.cc)

@@ -1,5 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(capfs_sim_world STATIC ${sources})
+capfs_group_sources(capfs_sim_world)
 target_include_directories(capfs_sim_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(capfs_sim_world PUBLIC capfs_rpc)
 add_subdirectory(tests)
