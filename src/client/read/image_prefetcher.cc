@@ -27,7 +27,7 @@ constexpr double kMinSharedDensity = 0.5;
 constexpr uint64_t kMaxLatencySampleBytes = 2 * uint64_t{kBlockSize};
 constexpr int64_t kSampleCount = 8;
 // The window shrinks while a segment takes this much longer than two misses.
-constexpr Duration kTargetDelayMargin = 4ms;
+constexpr Duration kTargetDelayMargin = 10ms;
 constexpr double kInitialWindowSize = 2;
 constexpr double kMaxWindowSize = 16;
 constexpr Duration kIdleTimeout = 2s;
