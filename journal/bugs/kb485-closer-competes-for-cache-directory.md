@@ -13,4 +13,4 @@ That was not enough: the script failed once more in CI, at a load average of 117
 
 **Cost.** A cache directory that a server or a live mount with an emptied directory has locked is refused after 10 s instead of at once.
 
-**Tests.** That script, and `preempted_closer_refuses_next_mount.py`, which delays the closer under the lock. It now has 10 rounds instead of 25, because each one runs to its end.
+**Tests.** That script, and `preempted_closer_refuses_next_mount.py`, which delays the closer under the lock. Its 25 rounds took 158 s on a loaded machine.

@@ -18,3 +18,6 @@ A directory that has enough then keeps the shorter retentions below it. The fix 
 **KB763**, from the same test. With 8,192 synced mapped files, the watchdog's table is full, and a further `fsync` of one drops its mark. A crash then had the effect of KB713.
 The daemon now records the file as unsaved after that `fsync`, so its descriptors fail. The file still becomes incomplete: keeping the old mark would skip the check that the file has only one node.
 The script that showed it passes with the fix. It takes 95 s and 16,000 descriptors, so the suite has no test of this.
+
+**KB764**, from the same test, is open. With two mounts on one machine, a `pwrite` through one from the other's writable mapping of that file takes 11 to 20 s instead of 0.06 s.
+By the code, `PinnedPageMonitor::wait_for_transfers` knows only its own mount's WRITEs. The fix to try is to exempt the pins of FUSE WRITEs in the tracer. The suite has no test of it.

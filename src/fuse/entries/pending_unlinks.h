@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
-#include <unordered_map>
 
 #include "fuse/entries/dentry_kernel.h"
 
@@ -20,8 +20,8 @@ class PendingUnlinks {
 
   explicit PendingUnlinks(DentryKernel& kernel) : kernel_(kernel) {}
 
-  // `handler` gets each node with its directory, and again with 0 once it has no pending unlink. It
-  // may be null.
+  // `handler` gets each node with the directory of one pending unlink, and with 0 once it has none.
+  // It may be null.
   void set_record_handler(std::function<void(NodeId, NodeId)> handler) {
     record_handler_ = std::move(handler);
   }
@@ -44,8 +44,9 @@ class PendingUnlinks {
 
   DentryKernel& kernel_;
   std::function<void(NodeId, NodeId)> record_handler_;
-  // The caller holds the node's lock, so a node has at most one.
-  std::unordered_map<NodeId, std::shared_ptr<Unlink>> unlinks_;
+  // By node and directory, whose lock the caller holds. A node can have several, because a caller
+  // whose lookup has returned a placeholder does not hold the node's lock.
+  std::map<NodeId, std::map<NodeId, std::shared_ptr<Unlink>>> unlinks_;
   TaskScope tasks_;
 };
 
