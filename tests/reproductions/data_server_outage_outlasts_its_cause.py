@@ -9,7 +9,7 @@ import os
 import re
 import time
 
-from harness import Result, run_reproduction
+from harness import Result, require_core_count, run_reproduction
 from support_farm import Farm, get_longest_call_seconds
 
 DATA_SERVER_COUNT = 12
@@ -34,4 +34,5 @@ def check_behavior(cluster):
     return Result(expected == actual, expected, actual)
 
 
+require_core_count(12)
 run_reproduction(check_behavior, "--shards", "4", "--metadata-servers", "5", "--data-servers", str(DATA_SERVER_COUNT), timeout_seconds=330)

@@ -10,7 +10,7 @@ import os
 import re
 import time
 
-from harness import Result, run_reproduction, wait_until
+from harness import Result, require_core_count, run_reproduction, wait_until
 from support_farm import Farm, get_longest_call_seconds
 
 SERVER_COUNT, SHARD_COUNT = 5, 8
@@ -43,4 +43,5 @@ def check_behavior(cluster):
     return Result(expected == actual, expected, actual)
 
 
+require_core_count(12)
 run_reproduction(check_behavior, "--shards", str(SHARD_COUNT), "--metadata-servers", str(SERVER_COUNT), timeout_seconds=330)
