@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <boost/asio/ip/address.hpp>
 
 namespace capfs {
@@ -36,6 +37,10 @@ Result<void> set_socket_option(int descriptor, const SocketOption& option) {
   return make_system_error(errno, "setsockopt");
 }
 
+bool set_congestion_control(int descriptor, std::string_view name) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
 }  // namespace
 
 Result<void> configure_socket(int descriptor) {
@@ -45,13 +50,11 @@ Result<void> configure_socket(int descriptor) {
   return {};
 }
 
-void limit_incast(int descriptor, const std::string& remote_host) {
-  constexpr std::string_view kCongestionControl = "cubic";
+bool limit_incast(int descriptor, const std::string& remote_host) {
   boost::system::error_code error;
-  if (boost::asio::ip::make_address(remote_host, error).is_loopback()) return;
   // If the host does not permit this algorithm, its default stays.
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-             kCongestionControl.size());
+  return !boost::asio::ip::make_address(remote_host, error).is_loopback() &&
+         set_congestion_control(descriptor, "cubic");
 }
 
 void set_max_pacing_rate(int descriptor, std::optional<uint32_t> bytes_per_second) {
@@ -100,6 +103,18 @@ Result<size_t> send_bytes(int descriptor, std::string_view bytes) {
   if (size >= 0) return static_cast<size_t>(size);
   if (errno == EAGAIN || errno == EINTR) return 0;
   return make_system_error(errno, "send");
+}
+
+Result<size_t> send_without_window_restart(int descriptor, std::string_view bytes) {
+  // Each attempt would make the kernel search for the module.
+  static std::atomic<bool> is_bbr_available = true;
+  if (!is_bbr_available || !set_congestion_control(descriptor, "bbr")) {
+    is_bbr_available = false;
+    return send_bytes(descriptor, bytes);
+  }
+  Result<size_t> sent_size = send_bytes(descriptor, bytes);
+  set_congestion_control(descriptor, "cubic");
+  return sent_size;
 }
 
 }  // namespace capfs

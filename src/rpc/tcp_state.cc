@@ -24,6 +24,10 @@ TcpState get_tcp_state(int descriptor) {
           .in_flight_bytes = backlog_bytes - unsent_bytes,
           .acknowledged_bytes = info.tcpi_bytes_acked,
           .round_trip_time = info.tcpi_rtt * 1us,
+          .min_round_trip_time = info.tcpi_min_rtt * 1us,
+          .retransmission_count = info.tcpi_total_retrans,
+          .congestion_window_bytes = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
+          .delivery_rate = info.tcpi_delivery_rate,
           .acknowledgment_age = info.tcpi_last_ack_recv * 1ms,
           .received_data_age = info.tcpi_last_data_recv * 1ms,
           .is_send_window_open = info.tcpi_snd_wnd >= info.tcpi_snd_mss};

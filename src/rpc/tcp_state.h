@@ -19,6 +19,10 @@ struct TcpState {
   uint64_t in_flight_bytes = 0;     // Sent, but not acknowledged.
   uint64_t acknowledged_bytes = 0;  // Since the start of the connection.
   Duration round_trip_time{};       // Smoothed.
+  Duration min_round_trip_time{};
+  uint32_t retransmission_count = 0;  // Since the start of the connection.
+  uint64_t congestion_window_bytes = 0;
+  uint64_t delivery_rate = 0;  // A recent sample, in bytes per second.
   Duration acknowledgment_age = Duration::max();
   Duration received_data_age = Duration::max();
   bool is_send_window_open = false;

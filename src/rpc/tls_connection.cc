@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "rpc/frame_codec.h"
+#include "rpc/idle_window_retainer.h"
 #include "rpc/network_threads.h"
 #include "rpc/queue_delay_limiter.h"
 #include "rpc/send_queue.h"
@@ -219,7 +220,9 @@ class SocketConnection final : public TlsConnection,
                         get_peer().name);
     }
     if (get_peer().role == Role::kWorker || own_role_ != Role::kServer) {
-      limit_incast(socket_.native_handle(), peer_address_.host);
+      const bool uses_cubic = limit_incast(socket_.native_handle(), peer_address_.host);
+      // A large swarm spreads a long transfer over many peer connections, as short bursts.
+      if (uses_cubic && options_.listener_role == Role::kServer) window_retainer_.emplace();
     }
     // Servers are exempt, because two that replicate to each other could deadlock.
     if (budgets_ && get_peer().role != Role::kServer) {
@@ -329,6 +332,17 @@ class SocketConnection final : public TlsConnection,
     return {};
   }
 
+  // Like every write, it runs on the network thread or under `output_mutex_`.
+  Result<size_t> write_to_socket(std::string_view ciphertext) {
+    const int descriptor = socket_.native_handle();
+    if (window_retainer_ &&
+        window_retainer_->record_write(ciphertext.size(), std::chrono::steady_clock::now()) &&
+        window_retainer_->should_retain_window(get_tcp_state(descriptor))) {
+      return send_without_window_restart(descriptor, ciphertext);
+    }
+    return send_bytes(descriptor, ciphertext);
+  }
+
   // Writes on the calling thread. Returns false if write_batch() must follow.
   bool try_write_directly() {
     const std::unique_lock lock(output_mutex_, std::try_to_lock);
@@ -339,7 +353,7 @@ class SocketConnection final : public TlsConnection,
     session_->flush();
     session_->set_output(&network_.output_buffer);
     // The connection's thread meets an error again, and reports it.
-    unsent_output_.assign(output, send_bytes(socket_.native_handle(), output).value_or(0));
+    unsent_output_.assign(output, write_to_socket(output).value_or(0));
     monitor_queue_delay(output.size());
     monitor_unsent_bytes();
     output.clear();
@@ -401,7 +415,7 @@ class SocketConnection final : public TlsConnection,
     const int descriptor = socket_.native_handle();
     const bool is_within_frame = !unencrypted_.payload.empty();
     if (is_within_frame && !std::exchange(is_corked_, true)) set_corked(descriptor, true);
-    Result<size_t> sent_size = send_bytes(descriptor, ciphertext);
+    Result<size_t> sent_size = write_to_socket(ciphertext);
     if (!is_within_frame && std::exchange(is_corked_, false)) set_corked(descriptor, false);
     monitor_queue_delay(ciphertext.size());
     monitor_unsent_bytes();
@@ -535,6 +549,7 @@ class SocketConnection final : public TlsConnection,
   asio::steady_timer pacing_timer_;
   asio::steady_timer stall_timer_;
   QueueDelayLimiter delay_limiter_;
+  std::optional<IdleWindowRetainer> window_retainer_;
   Duration budget_poll_interval_ = kMinBudgetPollInterval;
   std::weak_ptr<TlsHandshake> handshake_;
   std::unique_ptr<TlsSession> session_;               // Null until the handshake is complete.
