@@ -15,6 +15,7 @@
 #include "client/read/hole_finder.h"
 #include "client/read/image_prefetcher.h"
 #include "client/use_reporter.h"
+#include "client/write/attribute_query.h"
 #include "client/write/commit.h"
 #include "client/write/file_writer.h"
 #include "client/write/loss_recovery.h"
@@ -122,20 +123,11 @@ struct Client::Components final : SessionListener {
                               const proto::AttributeQuery& attribute_query) override {
     const Result<InodePointer> inode = inodes.get_inode(attribute_query.inode_id());
     if (!inode) return;
-    send_attribute_change(*inode);
-    proto::SessionRequest request;
-    proto::AttributeQueryAnswer& answer = *request.mutable_answer_attribute_query();
-    answer.set_inode_id(attribute_query.inode_id());
-    answer.set_attribute_query_event_sequence(event_sequence);
-    const WriteState& writes = (*inode)->writes;
-    answer.set_dirty_bytes(writes.count_uncommitted_bytes());
-    if (!writes.dirty_data.empty()) {
-      // The answer follows that truncation in the stream, so the authority has the later size.
-      if (!writes.has_unanswered_truncation) answer.set_size((*inode)->get_size());
-      if (writes.modification_time) *answer.mutable_modification_time() = *writes.modification_time;
+    if (is_release_imminent(**inode)) {
+      return tasks.spawn(answer_after_release(&loop, *inode, event_sequence));
     }
-    add_untracked_writes(**inode, answer);
-    (*inode)->session.post(std::move(request));
+    answer_attribute_query(*inode, event_sequence);
+    flusher.upload_last_segment(**inode);
   }
 
   void handle_lock_query(ShardId shard_id, const proto::LockQuery& query) override {
@@ -246,6 +238,7 @@ struct Client::Components final : SessionListener {
   uint64_t next_directory_index = loop.generate_random();
   std::map<std::pair<InodeId, std::string>, ShardId> placement_hints;
   TopologyRefresher topology{loop, endpoint, config};
+  TaskScope tasks;
 };
 
 Client::Client(EventLoop& loop, Transport& transport, Disk& disk, Metrics& metrics,

@@ -72,6 +72,70 @@ TEST_P(HandoffStepsTest, LastCommitAcknowledgesTheRevoke) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, HandoffStepsTest, testing::Values(4000, 500'000));
 
+// The kernel asks for the attributes of a file before it opens the file.
+class AttributeQueryStepsTest : public ClientFixture {
+ protected:
+  static constexpr size_t kFileSize = 500'000;
+
+  void SetUp() override {
+    ClientFixture::SetUp();
+    save_file(get_writer(), "/earlier", generate_bytes(kFileSize));
+    get_world().advance_time(1s);
+    initial_uploaded_bytes = get_writer().get_metric("capfs_client_uploaded_bytes_total");
+    content = generate_bytes(kFileSize);
+    handle = open_file(get_writer(), "/file", true);
+    write_range(get_writer(), handle, 0, content);
+  }
+  double get_uploaded_bytes() {
+    return get_writer().get_metric("capfs_client_uploaded_bytes_total") - initial_uploaded_bytes;
+  }
+  void expect_current_size() {
+    const auto attributes = get_reader().run(get_reader().stat_path("/file"));
+    ASSERT_OK(attributes);
+    EXPECT_EQ(attributes->size(), content.size());
+  }
+
+  double initial_uploaded_bytes = 0;
+  std::string content;
+  FileHandle handle = 0;
+};
+
+TEST_F(AttributeQueryStepsTest, FirstQueryStartsTheUploadOfAnOpenFile) {
+  for (int index = 0; index < 3; ++index) {
+    expect_current_size();
+    get_world().advance_time(200ms);
+    EXPECT_EQ(get_uploaded_bytes(), kFileSize);
+    const std::string tail = generate_bytes(100 * kKiB);
+    write_range(get_writer(), handle, content.size(), tail);
+    content += tail;
+  }
+  EXPECT_EQ(get_writer().get_metric("capfs_client_write_revokes_total"), 0);
+  EXPECT_TRUE(has_content(read_file(get_reader(), "/file"), content));
+}
+
+TEST_F(AttributeQueryStepsTest, ReplyForAClosedFileHasTheSharedBits) {
+  const InodeId inode_id = get_reader().run(get_reader().stat_path("/file")).value().inode_id();
+  const std::string tail = generate_bytes(100 * kKiB);
+  write_range(get_writer(), handle, content.size(), tail);
+  content += tail;
+  hold_chunks(get_writer());
+  get_writer().get_client().close(handle);
+  const auto query = get_reader().start(get_reader().get_client().get_attributes(inode_id));
+  get_world().advance_time(20ms);
+  release_chunks(get_writer());
+  ASSERT_TRUE(get_world().run_until_complete(query, 1s));
+  EXPECT_EQ(query.get_result().value().attributes.size(), content.size());
+  EXPECT_EQ(get_reader().get_client().get_cached_size(inode_id, kSharedBits), content.size());
+}
+
+TEST_F(AttributeQueryStepsTest, StalledUploadOfAClosedFileDoesNotBlockTheAnswer) {
+  hold_chunks(get_writer());
+  get_writer().get_client().close(handle);
+  const Duration start_time = get_world().get_time();
+  expect_current_size();
+  EXPECT_LT(get_world().get_time() - start_time, 200ms);
+}
+
 TEST_F(ClientFixture, PermissionCheckOfAChangedDirectoryNeedsNoReply) {
   ASSERT_OK(get_writer().run(get_writer().create_path("/job", S_IFDIR | 0755)));
   const auto directory = get_reader().run(get_reader().stat_path("/job"));

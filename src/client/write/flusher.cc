@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "client/chunk_io/transfer_window.h"
 #include "client/write/commit.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
@@ -120,6 +121,20 @@ void Flusher::seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t 
   chunk->is_inline = can_be_inline(chunk->size);
   if (!chunk->is_inline) announcer_.record_segment(inode, segment_index);
   if (!chunk->is_inline) uploader_.start_upload(inode.session, std::move(chunk), inode.get_size());
+}
+
+void Flusher::upload_last_segment(CachedInode& inode) {
+  const DirtyData& dirty_data = inode.writes.dirty_data;
+  if (!inode.writes.is_new_file || dirty_data.empty() || inode.get_size() > kMaxSmallFileSize)
+    return;
+  const uint64_t segment_index = (dirty_data.get_end_offset() - 1) / kSegmentSize;
+  // Repeated queries must not split a segment into many chunks.
+  const bool has_chunk = inode.attributes.size() > segment_index * kSegmentSize ||
+                         std::ranges::any_of(dirty_data.find_segment_pieces(segment_index),
+                                             [](const DirtyData::Piece& piece) {
+                                               return piece.value.chunk != nullptr;
+                                             });
+  if (!has_chunk) seal_segment(inode, segment_index, uint64_t{options_.inline_data_bytes} + 1);
 }
 
 Task<Result<void>> Flusher::flush(InodePointer inode) {

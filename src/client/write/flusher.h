@@ -21,6 +21,9 @@ class Flusher {
   // Seals the segment's unsealed writes, if they have at least `min_bytes`, and starts their
   // upload.
   void seal_segment(CachedInode& inode, uint64_t segment_index, uint64_t min_bytes);
+  // Call when another client asks for the attributes, as its kernel does before open(). Starts the
+  // upload of a small new file's last segment, unless a part of that is sealed or committed.
+  void upload_last_segment(CachedInode& inode);
 
   // Commits the writes that have returned, and reduces the intent to the later ones. It works
   // while the bits are suspended, and waits for unreachable servers. Writes that it has to report
