@@ -62,6 +62,25 @@ TEST_F(SplitFetchTest, LimitsTheConcurrentRanges) {
   EXPECT_EQ(start_count, 8);
 }
 
+TEST_F(SplitFetchTest, LaterMemberRequestsAPieceListOnlyAfterASimilarChunk) {
+  start_cluster({.client_count = 3, .client_options = {.disk_cache_bytes = 64 * kMiB}});
+  SimulatedClient& later_reader = cluster->get_client(2);
+  get_world().advance_time(5s);
+  const auto count_list_requests = [&](const std::string& path, const std::string& content) {
+    const double initial_count = later_reader.get_metric("capfs_client_piece_list_requests_total");
+    save_file(get_writer(), path, content);
+    EXPECT_TRUE(has_content(read_file(get_reader(), path), content));
+    EXPECT_TRUE(has_content(read_file(later_reader, path), content));
+    get_world().advance_time(1s);
+    return later_reader.get_metric("capfs_client_piece_list_requests_total") - initial_count;
+  };
+  const std::string content = generate_bytes(900'000);
+  EXPECT_EQ(count_list_requests("/unrelated", generate_bytes(900'000)), 0);
+  EXPECT_EQ(count_list_requests("/first", content), 0);
+  EXPECT_EQ(count_list_requests("/second", "prefix" + content), 0);
+  EXPECT_EQ(count_list_requests("/third", "other prefix" + content), 1);
+}
+
 TEST_F(SplitFetchTest, ConcatenatesPlainAndEncodedRanges) {
   const ChunkSlice chunk = make_encoded_chunk("tzrtrzt");
   EventLoop& loop = get_reader().get_process().get_loop();

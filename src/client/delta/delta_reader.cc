@@ -125,8 +125,10 @@ void DeltaReader::record_fill(const proto::ChunkReference& chunk, const ChunkSli
     const std::vector<Piece> pieces = parse_piece_list(slice.piece_list, slice.chunk_size);
     if (pieces_.estimate_indexed_piece_count(pieces) > pieces.size() / kMinReuseDivisor) {
       miss_budget_ = std::min<uint64_t>(miss_budget_ + 1, kMaxMissBudget);
+      has_found_similar_chunk_ = true;
     } else if (miss_budget_ > 0) {
       --miss_budget_;
+      has_found_similar_chunk_ &= miss_budget_ > 0;
     }
   }
   pieces_.add_chunk(chunk, slice.piece_list);

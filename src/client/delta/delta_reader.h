@@ -53,6 +53,9 @@ class DeltaReader {
   void record_fill(const proto::ChunkReference& chunk, const ChunkSlice& slice);
   // Call it when the blocks of `slice` have arrived, `duration` after their request.
   void record_transfer(const ChunkSlice& slice, Duration duration);
+  // False while start_assembly() only probes: no chunk has had enough cached pieces since the
+  // start, or since the budget of misses was last used up.
+  bool has_found_similar_chunk() const { return has_found_similar_chunk_; }
 
  private:
   friend class ChunkAssembly;
@@ -64,6 +67,7 @@ class DeltaReader {
   LinkRateMonitor link_;
   // Lists are requested until this many more chunks have had too few cached pieces.
   uint32_t miss_budget_;
+  bool has_found_similar_chunk_ = false;
   // A list request accepts the sender's ranges while this is positive. Reused bytes raise it, and
   // ranges that were not needed lower it.
   int64_t delta_budget_bytes_ = 0;

@@ -228,7 +228,10 @@ Task<Result<ChunkSlice>> ChunkFetcher::read_blocks(Transfer* transfer, FetchPurp
   }
   transfer->rank = membership.route.get_rank();
   transfer->changed.notify_all();
-  if (membership.route.should_split_chunk() && !transfer->assembly) {
+  // A probe for cached pieces would make each level of the swarm wait for the whole chunk.
+  if (membership.route.should_split_chunk() &&
+      !(transfer->assembly && delta_.has_found_similar_chunk())) {
+    transfer->assembly.reset();
     Result<ChunkSlice> chunk = co_await transfer->split_fetch.read_chunk(
         &loop_, chunk_size,
         std::bind_front(&ChunkFetcher::read_range, this, transfer, membership.route, purpose),
