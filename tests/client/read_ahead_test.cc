@@ -96,6 +96,17 @@ TEST_F(ReadAheadTest, SparseReadsFetchLessThanTwiceTheirSize) {
   EXPECT_LT(get_fetched_bytes(), 2 * 3 * kFileSize);
 }
 
+TEST_F(ReadAheadTest, WindowFollowsTheRateOfTheReader) {
+  constexpr uint64_t kSlowSize = 12 * kMiB;
+  for (uint64_t offset = 0; offset < kSlowSize; offset += kMiB) {
+    ASSERT_OK(get_reader().run(get_reader().read_range(handle, offset, kMiB)));
+    get_world().advance_time(3s);
+  }
+  EXPECT_EQ(get_fetched_bytes(), kSlowSize + kMiB);
+  read_sequentially(kSlowSize, 5 * kMiB);
+  EXPECT_EQ(get_fetched_bytes(), kImageSize);
+}
+
 TEST_F(ReadAheadTest, OverwrittenSegmentsTakeOneRequestForEachChunk) {
   const FileHandle writer_handle = open_file(get_writer(), "/image", true);
   for (uint64_t offset = 100 * kKiB; offset < kImageSize; offset += 128 * kKiB) {

@@ -172,8 +172,9 @@ void FileReader::read_ahead(const FillToken& token, OpenFile& file, uint64_t off
 
   // The first range includes this read, which shares its transfer, but not the block that the
   // previous read fetched.
-  const uint64_t end =
-      std::min(inode.attributes.size(), stream.get_window_end(options_.read_ahead_bytes));
+  const uint64_t max_window_bytes =
+      std::min(options_.read_ahead_bytes, stream.update_rate_window(size, loop_.get_time()));
+  const uint64_t end = std::min(inode.attributes.size(), stream.get_window_end(max_window_bytes));
   stream.fetched_offset =
       std::max(stream.fetched_offset, divide_rounding_up(offset, kBlockSize) * kBlockSize);
   while (stream.fetched_offset < end) {

@@ -1,6 +1,7 @@
 #include "client/read/read_ahead_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/chunk.h"
@@ -14,6 +15,10 @@ constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
 // The window, relative to the bytes read. It is also what a stream wastes when it ends.
 constexpr uint64_t kWindowFactorFromStart = 8;
 constexpr uint64_t kWindowDivisorAfterSeek = 4;
+// With kWindowFactorFromStart, the window of a steady reader covers 2.9 s.
+constexpr std::chrono::duration<double> kRecentBytesHalfLife = 250ms;
+// A single read after a pause shows no rate.
+constexpr double kMaxRecentBytesGrowth = 4;
 
 // The kernel splits a large read into concurrent requests, which may arrive out of order.
 bool continues_stream(const ReadAheadPlanner::Stream& stream, uint64_t offset, uint32_t size) {
@@ -33,6 +38,19 @@ uint64_t ReadAheadPlanner::Stream::get_window_end(uint64_t max_window_bytes) con
   // Whole segments make fewer and larger requests, once the window is worth one.
   const uint64_t unit = window >= kSegmentSize ? kSegmentSize : kBlockSize;
   return divide_rounding_up(next_offset + window, unit) * unit;
+}
+
+uint64_t ReadAheadPlanner::Stream::update_rate_window(uint32_t read_size, TimePoint now) {
+  const bool is_first_read = recent_byte_count == 0;
+  const double earlier_byte_count =
+      recent_byte_count *
+      std::exp2(-((now - std::exchange(last_read_time, now)) / kRecentBytesHalfLife));
+  recent_byte_count = earlier_byte_count + read_size;
+  const double byte_count =
+      is_first_read ? read_size
+                    : std::min(recent_byte_count, kMaxRecentBytesGrowth * earlier_byte_count);
+  return std::max<uint64_t>(
+      {kSegmentSize, max_read_size, static_cast<uint64_t>(byte_count) * kWindowFactorFromStart});
 }
 
 ReadAheadPlanner::Stream& ReadAheadPlanner::record_read(uint64_t offset, uint32_t size,
