@@ -39,6 +39,17 @@ TEST(PeerScenarioTest, LateReadersFetchFromThoseThatHaveFinished) {
             0.3);
 }
 
+TEST(PeerScenarioTest, PausingReadersStayInTheirSwarm) {
+  constexpr size_t kReaderCount = 12;
+  constexpr uint64_t kChunkCount = 32;
+  const PeerScenarioResult result = run_verified({.data_server_count = 3,
+                                                  .reader_count = kReaderCount,
+                                                  .file_size = kChunkCount * kMiB,
+                                                  .start_spread = 9,
+                                                  .read_interval = 3s});
+  EXPECT_LT(result.tracker_request_count, 2 * kReaderCount * kChunkCount);
+}
+
 TEST(PeerScenarioTest, BurstForOneChunkIsServedByPeersOverBoundedConnections) {
   const PeerScenarioResult result = run_verified({.reader_count = 60,
                                                   .file_size = kMiB,

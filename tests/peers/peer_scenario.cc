@@ -248,6 +248,8 @@ class ScenarioRun {
     for (uint64_t index = 0; index < read_count && !reader->has_failed; ++index) {
       const uint64_t segment = is_partial ? random.generate_between(0, segment_count - 1) : index;
       reader->has_failed = !co_await verify_range(reader->client, handle, segment * kMiB, kMiB);
+      if (scenario_.read_interval > 0s)
+        co_await sleep_for(reader->client->get_process().get_loop(), scenario_.read_interval);
     }
   }
 

@@ -34,6 +34,7 @@ struct PeerScenario {
   double subscribed_write_rate = 0;
   // Each reader starts at a random time within this fraction of the link's time for the file.
   double start_spread = 0;
+  Duration read_interval{};  // The pause after each segment.
   // Client K is in rack K modulo `rack_count`, and rack R in zone R modulo `zone_count`. The
   // servers are outside all racks. 0 means none.
   size_t rack_count = 0;

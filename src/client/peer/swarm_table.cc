@@ -47,6 +47,11 @@ constexpr double kFastGrowthFactor = 1.25;
 constexpr Duration kGrowthRenewalInterval = 5ms;
 constexpr Duration kMaxRenewalInterval = 1s;
 constexpr Duration kIdleTimeout = 1s;
+// An idle member that has not finished sends no renewals. It leaves after this time, so that a slow
+// reader stays a source and does not join again for each chunk.
+constexpr Duration kPauseTimeout = 30s;
+// Beyond the read-ahead of a program that reads only a file's header.
+constexpr uint64_t kMinPausedOffset = 4 * kMiB;
 // A new tracker knows all members once each has renewed. Until then, the old plan is better.
 constexpr Duration kTrackerChangeDelay = 2500ms;
 constexpr size_t kMaxFileSwarmCount = 256;
@@ -259,6 +264,9 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t f
   std::optional<ServerIndex> tracker_index;
   TimePoint plan_acceptance_time = TimePoint::min();
   Duration interval = kMinRenewalInterval;
+  const auto is_idle_for = [&](Duration duration) {
+    return swarm->pending_offsets.empty() && loop_.get_time() - swarm->last_fetch_time >= duration;
+  };
   do {
     const auto response = co_await tracker_.join_swarm(swarm->id, &plan, kLongLifetime);
     const auto previous_index = std::exchange(tracker_index, tracker_.select_tracker(swarm->id));
@@ -278,8 +286,11 @@ Task<> SwarmTable::renew_membership(std::shared_ptr<FileSwarm> swarm, uint64_t f
     swarm->plan_changed.notify_all();
     co_await sleep_for(loop_, plan.is_growing ? kGrowthRenewalInterval : interval);
     if (!plan.is_growing) interval = std::min(2 * interval, kMaxRenewalInterval);
-  } while (!swarm->pending_offsets.empty() ||
-           loop_.get_time() - swarm->last_fetch_time < kIdleTimeout);
+    while (swarm->requested_offset >= kMinPausedOffset && swarm->requested_offset < file_size &&
+           is_idle_for(kIdleTimeout) && !is_idle_for(kPauseTimeout)) {
+      co_await sleep_for(loop_, kIdleTimeout / 2);
+    }
+  } while (!is_idle_for(kIdleTimeout));
 
   file_swarms_.erase(swarm->id);
   // A member that has the file remains a source until its membership expires.
