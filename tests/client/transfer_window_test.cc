@@ -205,6 +205,42 @@ TEST_F(BusySwarmTest, MemberFetchesASmallFileInRanges) {
   ASSERT_TRUE(get_world().run_until_complete(large_read));
 }
 
+TEST_F(BusySwarmTest, LateMembersFetchASmallFileFromPeers) {
+  constexpr size_t kReaderCount = 6;
+  start_cluster(
+      {.client_count = 1 + kReaderCount, .client_options = {.readers_per_data_server = 0.25}});
+  save_file(get_writer(), "/large", generate_bytes(32 * kMiB));
+  const std::string data = generate_bytes(kMiB);
+  save_file(get_writer(), "/small", data);
+  get_world().advance_time(10s);
+  const auto range_count = std::make_shared<size_t>(0);
+  std::vector<PendingTask<Result<std::string>>> large_reads;
+  for (size_t index = 1; index <= kReaderCount; ++index) {
+    SimulatedClient& member = cluster->get_client(index);
+    const std::string member_name = member.get_host().get_name();
+    cluster->get_network().set_host_rate(member_name, 10 * kMiB);
+    large_reads.push_back(member.start(member.read_file("/large")));
+    for (const std::string& host_name : cluster->list_data_hosts()) {
+      cluster->get_network().hold_frames(host_name, member_name, [=](const Frame& frame) {
+        if (frame.payload.size() == 128 * kKiB) ++*range_count;
+        return false;
+      });
+    }
+  }
+  get_world().advance_time(300ms);
+  std::vector<PendingTask<Result<std::string>>> small_reads;
+  for (size_t index = 1; index <= kReaderCount; ++index) {
+    SimulatedClient& member = cluster->get_client(index);
+    small_reads.push_back(member.start(member.read_file("/small")));
+  }
+  for (const auto& read : small_reads) {
+    ASSERT_TRUE(get_world().run_until_complete(read));
+    EXPECT_TRUE(has_content(read.get_result(), data));
+  }
+  EXPECT_LT(*range_count, 8 * kReaderCount);
+  for (const auto& read : large_reads) ASSERT_TRUE(get_world().run_until_complete(read));
+}
+
 using ShortTransferTest = ClientFixture;
 
 // KB475: the call to the tracker marked a second data connection as open.

@@ -32,6 +32,7 @@ constexpr double kBusySwarmDelayFactor = 8;
 // The levels of a swarm that relays ranges add this part of a chunk's time, or the round trips.
 constexpr double kMinSplitSwarmDelayRatio = 0.6;
 constexpr double kSplitSwarmRoundTripCount = 12;
+constexpr double kBusySplitSwarmDelayRatio = 3;  // Among members that also fetch a large file.
 constexpr double kMaxSplitRootDelayRatio = 2;
 constexpr std::chrono::duration<double> kAssumedChunkDuration = 8ms;
 constexpr uint64_t kServersPerChunk = 3;
@@ -206,6 +207,10 @@ void SwarmTable::estimate_server_capacity(SwarmPlan& plan, uint64_t size) const 
       size <= kMaxSmallFileSize && std::ranges::any_of(file_swarms_, is_fetching_large_file);
   if (plan.is_busy) {
     plan.burst_reader_count *= kBusySwarmDelayFactor;
+    if (plan.splits_chunk) {
+      plan.burst_reader_count =
+          std::min(plan.burst_reader_count, plan.server_reader_count * kBusySplitSwarmDelayRatio);
+    }
   } else if (plan.splits_chunk) {
     const double delay_ratio =
         kSplitSwarmRoundTripCount * tracker_round_trip_ / kAssumedChunkDuration;
