@@ -32,6 +32,9 @@ constexpr size_t kInputBufferSize = kBatchSize + (64 * kKiB);
 constexpr size_t kMaxUnreportedFrameSize = 16 * kKiB;
 // More than the pings and renewals that can accumulate on a dead connection.
 constexpr size_t kMinTransferBytes = 4 * kKiB;
+// The sampling of a connection's delay costs two wake-ups of its thread, so it starts only after
+// this many bytes.
+constexpr size_t kMaxUnmonitoredBytes = 64 * kKiB;
 
 // Charged for the state of a received frame's handler.
 constexpr size_t kHandlerOverheadBytes = 2 * kKiB;
@@ -424,7 +427,11 @@ class SocketConnection final : public TlsConnection,
 
   // Called after each write to the socket. Small writes cause no timer.
   void monitor_queue_delay(size_t written_bytes) {
-    if (written_bytes < kMinTransferBytes || is_monitoring_delay_.exchange(true)) return;
+    if (written_bytes < kMinTransferBytes) return;
+    unmonitored_bytes_ += written_bytes;
+    if (unmonitored_bytes_ < kMaxUnmonitoredBytes) return;
+    unmonitored_bytes_ = 0;
+    if (is_monitoring_delay_.exchange(true)) return;
     post_step([this] { return schedule_delay_sample(); });
   }
 
@@ -539,6 +546,7 @@ class SocketConnection final : public TlsConnection,
   std::atomic<bool> is_monitoring_delay_ = false;
   std::atomic<bool> is_monitoring_stall_ = false;
   std::atomic<size_t> undelivered_bytes_ = 0;
+  std::atomic<size_t> unmonitored_bytes_ = 0;
 
   // Only the network thread uses the members below. After the
   // handshake, try_write_directly() also uses those for output, under `output_mutex_`.
