@@ -126,6 +126,18 @@ TEST_F(SiblingPrefetchTest, UnusedGrantsStopThePrefetch) {
   EXPECT_LT(count_prefetched("capability"), 3500);
 }
 
+TEST_F(SiblingPrefetchTest, ClientWithRareMissesGetsFewUnusedGrants) {
+  start_cluster({.client_options = {.min_cold_directory_count = 1000}});
+  create_tree(10, 100, 0);
+  for (size_t index = 0; index < 10; ++index) {
+    expect_content(make_path(index, 3), 0);
+    expect_content(make_path(index, 50), 0);
+    get_world().advance_time(200ms);
+  }
+  EXPECT_GT(count_prefetched("capability"), 200);
+  EXPECT_LT(count_prefetched("capability"), 500);
+}
+
 TEST_F(SiblingPrefetchTest, SequentialReaderFindsTheDataFetched) {
   create_tree(1, 40, kChunkFileSize);
   for (size_t index = 0; index < 40; ++index) expect_content(make_path(0, index), kChunkFileSize);

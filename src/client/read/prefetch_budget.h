@@ -29,7 +29,8 @@ class PrefetchBudget {
     return credit_ > 0 && (has_locality || credit_ >= parameters_.confident_credit);
   }
   // True if the prefetches so far have cost more than they saved.
-  bool has_deficit() const { return credit_ < parameters_.initial_credit; }
+  bool has_deficit() const { return get_deficit() > 0; }
+  double get_deficit() const { return parameters_.initial_credit - credit_; }
   void charge_items(size_t item_count) { credit_ -= static_cast<double>(item_count); }
   void record_hit() {
     credit_ = std::min(credit_ + parameters_.hit_reward, parameters_.max_credit);

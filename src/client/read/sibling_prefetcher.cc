@@ -1,5 +1,7 @@
 #include "client/read/sibling_prefetcher.h"
 
+#include <cmath>
+
 #include "client/read/remote_lookup.h"
 #include "protocol/limits.h"
 
@@ -29,6 +31,11 @@ constexpr Duration kLocalityPeriod = 10s;
 constexpr Duration kSlowLookupDuration = 50ms;
 constexpr int kPauseFactor = 64;
 constexpr Duration kMaxPause = 60s;
+// A client with fewer than about 50 misses per second hardly waits for them, so it risks only this
+// many unused grants. See journal/peak-load.md.
+constexpr double kMaxDeficitAtLowMissRate = 256;
+constexpr double kMinRecentMissCount = 8;
+constexpr std::chrono::duration<double> kRecentMissHalfLife = 100ms;
 constexpr uint32_t kMaxUnopenedCount = 64;
 constexpr uint32_t kMaxUnopenedFetchCount = 8;
 constexpr uint64_t kMaxFetchedFileSize = 256 * kKiB;
@@ -72,7 +79,14 @@ std::shared_ptr<void> SiblingPrefetcher::request_siblings(CachedInode& parent,
   DirectoryState& directory = parent.directory;
   const TimePoint now = loop_.get_time();
   const bool has_locality = std::exchange(directory.locality_deadline, now + kLocalityPeriod) > now;
-  if (options_.sibling_count == 0 || !grant_budget_.can_prefetch(has_locality)) return nullptr;
+  recent_miss_count_ *=
+      std::exp2(-((now - std::exchange(last_miss_time_, now)) / kRecentMissHalfLife));
+  ++recent_miss_count_;
+  if (options_.sibling_count == 0 || !grant_budget_.can_prefetch(has_locality) ||
+      (recent_miss_count_ < kMinRecentMissCount &&
+       grant_budget_.get_deficit() > kMaxDeficitAtLowMissRate)) {
+    return nullptr;
+  }
   auto& start_times = lookup_times_->running_start_times;
   if ((!start_times.empty() && now - *start_times.begin() > kSlowLookupDuration) ||
       (now < lookup_times_->pause_end_time && grant_budget_.has_deficit())) {

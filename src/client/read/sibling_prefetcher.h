@@ -58,6 +58,9 @@ class SiblingPrefetcher {
   PrefetchBudget data_budget_;
   PrefetchBudget lookup_fetch_budget_;
   uint64_t file_lookup_count_ = 0;
+  // The lookups that needed the authority, each of which decays with its age at `last_miss_time_`.
+  double recent_miss_count_ = 0;
+  TimePoint last_miss_time_{};
   // First lookups of a file since the last first open. Programs such as find open nothing.
   uint32_t unopened_count_ = 0;
   // Of the lookups with siblings. Shared with their callers, which may outlive the prefetcher.
