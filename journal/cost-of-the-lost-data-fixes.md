@@ -109,3 +109,29 @@ The snapshots by time of [KB612](bugs/kb612-outages-outlast-their-cause.md) and 
 ## Not measured
 
 The scenarios `paced` and `racks`, the other nine tool cases, spooled writes, handoffs at a round trip of 2 ms, the highest rate of opens, state on a disk, and separate machines.
+
+## A second comparison refuted the guesses
+
+The cold read and the slow nodes were compared again with more runs, each on a new cluster. The newer binary also had the first changes for [the peak](peak-load.md), which do not concern a fast reader.
+
+| Figure | 0.5.0 | Newer | Change of the median |
+|---|--:|--:|--:|
+| Cold read with `dd`, ms; 18 runs | 135 (104-176) | 140 (122-175) | +4% |
+| Its reader's CPU time, ms | 812 (720-941) | 890 (794-1,026) | +10% |
+| Data servers' CPU time for the write, ms | 1,188 (1,028-1,332) | 1,394 (1,286-1,551) | +17% |
+| Slow nodes; 6 runs | 1.26, 1.27, 1.28, 1.37, 1.39, 2.67 | 1.27, 1.31, 1.34, 1.40, 2.00, 2.29 | |
+
+In the three runs above 1.4, the cores waited for the host. **Neither the 38% nor the 12% was reproduced:** both old ranges were narrower than those of one binary. The reader's CPU time is higher, for an unknown reason.
+
+The suspected rules were also switched off, one at a time, on another such machine:
+
+| Switched off | Cold read with `dd`, ms | Slow nodes |
+|---|--:|--:|
+| Nothing | 119 (107-167) | 1.28; 1.48 |
+| All credits | 127 (105-153) | 1.42; 1.38 |
+| Pings share the first connection | 103 (89-126) | |
+| The limit of 32 reads | 111 (101-118) | |
+| One connection until the first reply | 103 (101-132) | |
+| All four | 117 (102-125) | |
+
+No reply beside the slow nodes had a busy delay, so no hedge was withheld. The differences for `dd` are noise, because the four together gained nothing. So no rule was changed.
