@@ -59,7 +59,7 @@ would verify their digests.
 A Debian 12 root file system with a toolchain, 1.3 GB of ext4 with 21,611 files, on the same machines: a median of 8.5 s and a p99 of 11.7 s before, and 8.3 s and 12.0 s after changes 1 to 4,
 with 8% and 20% from the servers. **That is no gain.** Its readers open 1,300 files, and wait for about 1,450 fetches of 3 ms. The slowest ones drew large files or had slow cores.
 
-Larger fetches were replayed on the 160 traces. A fetch costs 3 ms and a megabyte about 20 ms of CPU time, so none of them was built.
+Larger fetches were replayed on the 160 traces. A fetch costs 3 ms and a megabyte about 20 ms of CPU time, so none of them was built. The [prefetch by density](image-prefetch.md) came later.
 
 | Unit | Fetches | MB |
 |---|---:|---:|
