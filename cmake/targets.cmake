@@ -48,7 +48,7 @@ function(capfs_add_layer name)
 endfunction()
 
 # Adds the GoogleTest program ${name}_test from the .cc files in the current directory. The
-# remaining arguments are its dependencies.
+# remaining arguments are its dependencies. The caller may set additional_test_properties.
 function(capfs_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
@@ -61,5 +61,6 @@ function(capfs_add_test name)
     set(resource_properties RESOURCE_GROUPS clusters:1,disk_clusters:1)
   endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES TIMEOUT 600 LABELS ${name} ${resource_properties})
+                       PROPERTIES TIMEOUT 600 LABELS ${name} ${resource_properties}
+                                  ${additional_test_properties})
 endfunction()
