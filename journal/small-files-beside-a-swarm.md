@@ -47,7 +47,7 @@ Each cell lists the series.
 | `dirty_ratio`; `racks_ratio` | 1.11, 1.13; 1.14, 1.08 | 1.10, 1.08; 1.13, 1.11 |
 | `reader_cpu_seconds_per_gb` | 4.9, 5.4 | 5.1, 4.9 |
 
-**The target of 100 ms is missed, and the maximum is at about its limit of 200 ms.** No run had 24 readers, another rate or a longer round trip.
+**The target of 100 ms is missed, and the maximum is at about its limit of 200 ms.** No run had 24 readers, another rate or a longer round trip. [A later entry](handoff-round-trips.md#beside-a-large-transfer) has 24.
 
 ## Prototypes that were not kept
 

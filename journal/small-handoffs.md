@@ -71,4 +71,6 @@ The commit "Start each burst to or from a server with BBR" keeps the window: it 
 and 10 MB 80 to 96 instead of 93 to 103. But 30 MB to 10 readers at 1 Gbit/s took 1.64 s instead of 1.01, presumably because whole windows from several servers overflow a reader's queue. It is reverted.
 `net.ipv4.tcp_slow_start_after_idle = 0` should have both effects, and was not measured.
 
+[A later change](handoff-round-trips.md) keeps the window in another way.
+
 The tracker's round trip remains. Sources in the grant would put addresses and the order of the readers on the metadata leader, for 2.5 ms.
