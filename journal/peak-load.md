@@ -81,5 +81,64 @@ A slow client whose first 256 grants are useless gets further ones only as its m
 
 ## Separate machines
 
-One machine cannot answer this: do the 122 small machines of [the earlier run](farm-faults.md), whose tunnels use their cores, carry the whole peak for 10 minutes,
+One machine cannot answer this: do the 123 small machines of [the earlier run](farm-faults.md), whose tunnels use their cores, carry the whole peak for 10 minutes,
 with a p99 of 250 ms for opens and an image at 100 mounts within 9 s? Which kind of machine saturates first? And do the power losses of that run now end within 30 s?
+
+The code of c892f90a ran on the same set-up, with `farm_record.py` on 100 real mounts beside 2,900 new clients. The least round trip between these machines was 3 ms, so none was added.
+Their processors and hosts differ, and each row ran once.
+
+| | Peak, 600 s | Peak, 200 s, without the slowest metadata server | Target |
+|---|--:|--:|--:|
+| Opens per second; skipped operations | 59,031; 1.6% | 58,820; 2.0% | 60,000 |
+| Read, GB/s; from the data servers | 1.51; 0.25 | 1.51; 0.29 | |
+| Open: median; p99; longest, ms | 3; **1,275**; 12,080 | 6; **998**; 5,167 | p99 of 250 |
+| Create: median; p99, ms | 254; 3,859 | 258; 3,255 | |
+| Image of 512 MiB at half of the mounts, s | 9.5 (4.8-11.9) | 9.6 (8.7-10.3) | |
+| At 90% | 10.0 (5.1-13.6) | 11.0 (11.0-12.9) | |
+| At the last | **17.1** (10.5-38.2) | **19.0** (16.9-20.5) | 9 |
+| Lapsed leases; lost sessions; servers marked down | 620; 0; 0 | 0; 0; 0 | |
+| Calls on the mounts; wrong ones | 196,906; 0 | 52,975; 0 | |
+
+**The peak now holds on 12 data servers, but both latency targets are missed.** An image's figures are the median and range of nine and of three images. The benchmark had no wrong or failed operation, and `fsck` found nothing.
+In the first run, 709 reads of the first 20 s got `ENOENT` for files that their writers had not finished, which the checker allows. All lapses but one were of one shard, in the first 16 s.
+
+Shares of each machine's time during the 600 s, as the mean and the range:
+
+| % | Metadata servers | Data servers | Workers |
+|---|--:|--:|--:|
+| User | 26 | 12 | 20 |
+| Kernel | 37 | 36 | 26 |
+| Waiting for the disk | 4 | 3 | 1 |
+| Waiting for the host | 16 (2-62) | 12 (3-29) | 13 (2-52) |
+| Idle | 18 (5-30) | 36 (17-45) | 40 (10-57) |
+| Of the first two: capfs; the tunnel's process | 35; 11 | 19; 14 | 28; 9 |
+
+A data server read 70 MB/s, including the mounts' files, and had 4,500 connections for 3,000 clients and its tunnels. The tunnels also use TCP, so the segment counts of these machines are not comparable with those above.
+
+What stands in the way:
+
+- **The metadata servers are now the fullest machines.** Their queues probably set the p99 of opens: a failed lookup, which needs no message, had a p99 of 50 ms on the same clients, and a create took 254 ms. No open was traced.
+- One of them waited for its host 62% of the time. It got its two shards back every 20 s, and lost them again after 1 to 3 s, 51 times in all; that is KB613. Stopping it ended the elections and lapses, but the p99 stayed at 1 s, with the other nine 20% idle.
+- **The image is limited by its readers' cores.** At the 7.2 CPU-seconds per GB of a fast machine, it needs 3.9 s of the 0.8 idle cores of a worker, which is 4.8 s without the tunnel.
+  In five of nine images, the last reader was one of the three workers that waited for their hosts half of the time. In the others it was one of three further workers, for an unknown reason.
+- The first seconds are still the slowest: the longest open of each start took 4 to 12 s.
+
+### Power losses
+
+Both ran once, during one run of the light load. No wrong byte occurred in 64,825 calls of the mounts, and no session was lost.
+
+| All servers of a kind lose power for 8 s | 0.5.0 | Now | Required |
+|---|--:|--:|--:|
+| Metadata: from their start until the first shard has a leader; the last | 30 s; 53 s | 3 s; **17 s** | 5 s |
+| Longest call | 63 s | 26 s | 30 s |
+| Data: longest call | 159 s | 24 s | 30 s |
+| Servers marked down | For two minutes | Each once, and up 2 s after its start | |
+
+Twelve of the 16 shards had a leader after 8 s. The slowest metadata server listened only after 13 s. The calls that met the data servers' outage took up to 17 s; those of 24 s started 35 to 55 s after it, for an unknown reason.
+
+## Tests
+
+`ReadAheadTest.WindowFollowsTheRateOfTheReader`, `PeerScenarioTest.PausingReadersStayInTheirSwarm` and `SiblingPrefetchTest.ClientWithRareMissesGetsFewUnusedGrants`.
+Without the pause, the second counts 1,894 calls to the tracker instead of 421. The sampling of the delay has no test of its own.
+
+`data_server_overload_does_not_end.py` marked one running server down in 2 of 6 runs with these changes, and in 1 of 6 before them. Every run finished without a lapse. That remainder of KB611 is open.
