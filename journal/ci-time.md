@@ -16,3 +16,36 @@
 - **Precompiled headers.** Not built. Clang stores absolute paths in them, so an entry that ccache shares between checkouts names the files of another one.
   Keeping them out of the cache would give up the shared objects, which gain more after the first build.
 - **Running the `# Serial` scripts beside others.** They measure the invalidation against a lease on otherwise idle cores. They take about 400 s, and are the largest item that is left.
+
+## Eight cores
+
+**Problem.** CI got 8 cores and 32 GiB, with a limit of 90 minutes. The runner would have run 5 clusters at once and all phases in series, for an estimated 135 minutes.
+
+| Work | CPU-minutes |
+|---|--:|
+| The release build | 102 |
+| Real clusters, from a run beside other load | 180 |
+| Simulated tests and models of the release build | 24 |
+
+clang-tidy took 12 minutes, and the scripts that run alone take about 10, with mostly idle cores.
+
+| Change | Effect |
+|---|---|
+| Sanitizer builds compile up to 12 sources at once, grouped so that their file-local names do not collide | About 200 units instead of 917 for ASan. Their time was not measured alone |
+| 10 clusters at once | That phase takes 27 minutes |
+| Builds and lint run in a cgroup with `cpu.idle`, beside every other job | They use the idle time of the clusters and of the serial scripts. `nice` does not work across scheduling groups |
+| Each job has its own session | Busy threads of one test no longer starve the script of another |
+| Six loads are skipped below 12 to 16 cores | They stay unchanged for larger machines. See below |
+| `syncfs_of_many_files_evicts_client.py` runs alone | Its set-up missed its 100 s twice beside other clusters |
+
+| Skipped load | On 8 cores |
+|---|---|
+| `data_server_overload_does_not_end`, `deferred_handshakes_evict_clients` | Not tried: by their own comments, they need 12 and 9 cores |
+| The two `*_outage_outlasts_its_cause` | They need about 8. The data servers' failed beside other load, with lapsed leases of its clients |
+| `expire_removes_files_in_use` with `TRIGGER=load` | It passed, with 17 CPU-minutes and 780 of its 900 s |
+| `pin_limit_ends_session` | It passed, but three of its four jobs timed out, so it may never have reached its limit |
+
+**Not taken.** A precompiled header saved 2 to 3 s of 9 to 17 for each source. `-O1` saved nothing, and `-O0` a quarter.
+
+A first run with 12 clusters, at load averages of 45 to 400, failed 9 of 1,354 tests. One was [KB759](bugs/kb759-link-fails-beside-rename-onto-placeholder.md), and one [KB765](bugs/kb765-starved-open-of-replaced-file-gets-estale.md).
+Three had inherited an ignored `SIGINT`, which the runner now resets. Four exceeded a time limit, among them `read_of_replaced_chunk_waits_for_dead_server`, with a read of 21.8 s.

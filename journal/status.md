@@ -1,6 +1,6 @@
 # Status
 
-Main is 0.5.0 with fixes of lost data and of overload. It has the wire protocol `capfs/6`, namespace format 7 and backup format 4, which have no fixtures yet.
+Main is 0.5.0 with fixes of lost data and of overload, and changes for speed. It has the wire protocol `capfs/6`, namespace format 7 and backup format 4, which have no fixtures yet.
 
 ## Bugs
 
@@ -8,12 +8,12 @@ Main is 0.5.0 with fixes of lost data and of overload. It has the wire protocol 
 
 | State | Bugs |
 |---|---|
-| Fixed | KB36, KB485, KB539, KB550 to KB598 without those below, KB609, KB611, KB612, KB628 to KB631, KB641, KB650 to KB653, KB655, KB660, KB662 to KB664, KB675 to KB677, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB741 to KB744, KB750, KB752 |
-| Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB568, KB569, KB571, KB578, KB585, KB591, KB619, KB639, KB691, KB704, KB723, KB725, KB730 |
+| Fixed | KB36, KB485, KB539, KB550 to KB598 without those below, KB609, KB612, KB628 to KB631, KB641, KB650 to KB653, KB655, KB660, KB662 to KB664, KB675 to KB677, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB741 to KB744, KB750, KB752, KB759, KB760 |
+| Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB568, KB569, KB571, KB578, KB585, KB591, KB611, KB619, KB639, KB691, KB704, KB713, KB723, KB724, KB725, KB730, KB761, KB763 |
 | An attempt failed | KB1; KB387, whose fix was undone |
-| Lost data or a wrong answer, with a fix left to try | KB17, KB18, KB381, KB45 without tracepoints, KB654, KB656, KB713, KB721, KB724, KB733, KB740, KB745, KB751 |
-| Not begun | KB541, KB599 to KB608, KB610, KB613 to KB618, KB620 to KB627, KB632 to KB638, KB640, KB661, KB678, KB679, KB731 |
-| Open without an expected-failure test | KB5, KB26, KB28, KB35, KB37, KB38, KB84, KB131, KB141, KB170, KB272, KB331, KB537, KB538, and each remainder whose row says so |
+| Lost data or a wrong answer, with a fix left to try | KB17, KB18, KB381, KB45 without tracepoints, KB654, KB656, KB721, KB733, KB740, KB745, KB751, KB762 |
+| Not begun | KB541, KB599 to KB608, KB610, KB613 to KB618, KB620 to KB627, KB632 to KB638, KB640, KB661, KB678, KB679, KB731, KB764, KB765, and **KB766, which stops the cluster** |
+| Open without an expected-failure test | KB5, KB26, KB28, KB35, KB37, KB38, KB84, KB131, KB141, KB170, KB272, KB331, KB537, KB538, KB764 to KB766, and each remainder whose row says so |
 
 Two fixes needed a flag: `recover --accept-zeros` and `--allow-ineffective-msync`.
 
@@ -30,26 +30,28 @@ Each was run by a model on unchanged binaries. New bugs have not stopped appeari
 | The fixes of overload and replication (KB730 to KB733) | 4 | 3 |
 | The fixes of mappings and the watchdog (KB740 to KB745) | 6 | 3 |
 | The second fixes of the trash (KB750 to KB752) | 3 | 2 |
+| The fixes of KB713, KB724, KB741, KB752 and KB485 (KB760 to KB764) | 5 | 0 |
 
 A recorded run of 10 minutes on an intermediate commit had 334,597 operations, 127 kills and 81 takeovers. It found no old byte, no zeros and no lost synced write.
 Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one short append. It was not repeated after those fixes.
 
 ## Not verified
 
-- KB611 and KB612 are measured on one machine and in the simulator, not on separate machines.
+- On [separate machines](peak-load.md#power-losses), the last shard had a leader 17 s after a power loss of all metadata servers, where 5 s are required. Five times the data servers' capacity did not run there.
 - Spin has neither KB591's rule for progress, nor KB578's for restarts, nor that for a backlog of handshakes.
-- No independent test has run the fixes of KB485, KB741, KB750 and KB752, or KB591's, KB675's and KB712's last changes.
+- No independent test has run the changes for speed, the fixes of KB750, KB759 and KB763, or KB591's, KB675's and KB712's last changes.
 - `scripts/test-kernels.sh` was not run, and restarts have not run under systemd.
 - KB560's first script passes with 0.5.0 too; `recover_leaves_gap_of_interrupted_flush.py` is deterministic.
 - Several workarounds in the known issues are read from the code.
 
 ## Weak tests
 
-- `.ci/run` took 28 minutes beside other load, 13 of them for the scripts that need the whole machine.
-- Ten expected failures that depend on the scheduling or on a duration were marked as races after two had passed in CI. CI does not notice their fix.
+- `.ci/run` [fits 8 cores](ci-time.md#eight-cores) with little margin. Six loads are skipped there. Four of them passed on 32 cores with all or most of the speed changes, except as the next row says; the other two last passed on 8.
+- `data_server_overload_does_not_end.py` failed in 3 of 12 runs on 32 cores, with and without the speed changes (KB611).
+- No second reader has checked the runner's changes, the skips, four rewritten tests of the image prefetch, or the paused backup's `CASE=rename`.
+- `docs/clones.md` said that a clone fetches only the blocks that are read. The prefetch of 0.5.0 already fetched more, and the page now says so.
+- Ten expected failures that depend on the scheduling or on a duration were marked as races after two had passed in CI. CI does not notice their fix, and a second reader found that weaker.
 - `full_cache_disk_hides_losses_after_restart.py` and `WatchdogTest.EndedDaemonReportsNoOldEndOfFile` each failed once, at load averages above 100. The causes are unknown.
-- `data_server_overload_does_not_end.py` needs an idle machine: beside other load, its clients' leases lapse.
-- `paused_backup_writes_manifest_without_lock.py` missed its pause 20 times in a row in CI. It now stops the command inside the sync, so it cannot hit the moment between the lock's last check and the rename. Nobody has reviewed this.
 - `OverloadedFailoverTest.PowerLoss*/1` has almost no margin.
 - `starved_reader_keeps_old_pages.py` passes if no round starves its job.
 - The older scripts of spooled writes now need `--allow-ineffective-msync`, so only KB691's cover the default options.
@@ -57,9 +59,30 @@ Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one sho
 - No mutation guards `kMinBulkBytes`. `GetDataSpaceResponse.is_full` has no reader.
 - In 2 of 5 runs of KB622's set-up, the servers did not return to three copies within 70 s. The run that printed its status was healthy with 3 MiB too much. The set-up now accepts 16 MiB; the cause is not traced.
 
-## Speed of 0.5.0
+## Speed
 
-Since then, [the fixes](cost-of-the-lost-data-fixes.md) have slowed the cold `dd` and the handoff beside slow nodes, and raised the data servers' CPU time. None of that is profiled.
+**Every target below is missed.** The figures are of e6c7fbd5; each link has the limit, the attempts and what stands in the way.
+
+| Case | 0.5.0 | Now | Target |
+|---|--:|--:|--:|
+| [The peak](peak-load.md) for 10 minutes: p99 of opens, ms | Never ends | 1,275 | 250 |
+| Its image at the last of 100 mounts, s | Never ends | 17 | 9 |
+| [483 readers](handoff-after-the-speed-changes.md), on other machines than 0.5.0, p99: 4 GB beside the opens, over the limit | 2.53 | 2.11 | 2 |
+| 1 MB; 100 MB; the image, s | 0.43; 2.09; 11.3 | 0.49; 2.17; 8.9 | 0.15; 1.6; 6 |
+| [One reader](speed-after-0.5.0.md) at 2 ms: 1 MB; 10 MB, ms | 62; 101 | 56; 93 | 24; 54 |
+| 1 MB to 24 readers beside a transfer, ms | 203 | 150 | 70 |
+| A mounted image: one reader; 24, s | 4.18; 18.9 | 3.68; 13.3 | 2.6; 9 |
+
+| Slower | By | State |
+|---|--:|---|
+| 30 MB to 10 readers at 1 Gbit/s and 2 ms, against 9297a48a | 16% | Probably the retained TCP window, which takes a closed 1 MB from 56 to 32 ms. Not isolated, and kept |
+| The image to 483 readers, p99, against 9297a48a | 22% | One run each |
+| Cold `dd`; slow nodes, against 0.5.0 | 28%; 5% | Since the fixes of lost data. Another series showed only 4% for `dd`. The cause is unknown |
+| The data servers' CPU time for writes; the reader's | 17 to 33%; 12 to 14% | The check of the digest; unknown |
+
+The whole benchmarks did not run against 9297a48a, and the limit on sibling grants was not timed on source trees.
+
+## Speed of 0.5.0
 
 [The runs](speed-of-0.5.0.md) are of bbc365a on an idle machine, as medians of three. Three small fixes followed that commit. Only bold figures meet their target.
 A star marks figures of ca5b182 from an earlier series, which did not alternate with these.
@@ -129,7 +152,7 @@ These are single runs on a loaded machine:
 
 ## Next steps
 
-1. The lost data with a fix left to try, then KB731 and KB730, which are costs of fixes.
-2. Speed: let an application read committed chunks during the flush. That is most of what `dirty_ratio` and the rack and slow-node figures miss.
-3. The limits (KB613 to KB627), quotas and the other wrong answers.
-4. Repeat the recorded run, the kernel tests and the farm's overload on the final commit.
+1. KB766, and then the other limits (KB613 to KB627). KB613 and the metadata servers' load are also what the peak's p99 waits for.
+2. The lost data with a fix left to try, KB731 and KB730; quotas and the other wrong answers.
+3. An independent test of the speed changes: `stat` of a new small file from another mount with full or paused data servers, an overwrite during an image's prefetch, a tiny memory cache, and bursty readers.
+4. Repeat the recorded run, the kernel tests and the six large loads on the final commit.

@@ -11,7 +11,7 @@ Without the trigger, the option is 900,000. A run takes about 3.5 minutes.
 import os
 import time
 
-from harness import ChildCall, Result, get_outcome, run_reproduction
+from harness import ChildCall, Result, get_outcome, require_core_count, run_reproduction
 
 FILE_COUNT = 1_060_000
 FILES_PER_DIRECTORY = 5_000
@@ -47,6 +47,7 @@ def check_behavior(cluster):
     return Result(actual == expected, expected, actual | {"jobs": outcomes})
 
 
+require_core_count(16)
 run_reproduction(check_behavior, "--batch-creates", "--shards", "1", "--mounts", "1", "--metadata-servers", "1", "--data-servers", "1",
                  "--data-replicas", "1", "--max-kernel-inodes", "100000", "--metadata-memory-size", "1GiB",
                  "--max-cached-inodes",

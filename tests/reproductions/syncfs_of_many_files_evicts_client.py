@@ -5,6 +5,7 @@
 Correct: the mount keeps its session, no call fails and the log is intact.
 With WITHOUT_TRIGGER=1, the attribute values have one byte.
 """
+# Serial: its set-up creates 48,000 files within 100 s
 import os
 import re
 import resource

@@ -59,7 +59,7 @@ def run_jobs(jobs: list[Job], cores: list[int], list_dependent_jobs: Callable[[J
     cancellation = Event()
     with ThreadPoolExecutor(len(cores) + MAX_CLUSTER_COUNT) as executor:
         try:
-            while scheduler.pending_jobs or futures:
+            while scheduler.has_pending_jobs() or futures:
                 for job in scheduler.expand_parallel_jobs():
                     set_job_affinity(job, scheduler.all_cores)
                 futures |= {executor.submit(run_job, job, job_cores, LOG_DIRECTORY, cancellation)
@@ -113,7 +113,7 @@ def main() -> int:
         parser.error(str(error))
     jobs = [*builds, *(make_parallel_job(program, [program]) for program in arguments.also_run), *test_jobs]
     with create_idle_cgroup() as idle_cgroup:
-        # Builds and lint have no timeouts. Without cores of their own, they use what the clusters leave.
+        # Builds and lint have no timeouts. Without cores of their own, they use what the tests leave.
         for job in jobs:
             if job.is_parallel and len(cores) < MIN_CORE_COUNT_FOR_OVERLAP:
                 job.idle_cgroup = idle_cgroup

@@ -51,8 +51,7 @@ class SchedulerTest(unittest.TestCase):
         for job, cores in running_jobs.items():
             for other, other_cores in running_jobs.items():
                 self.assertEqual(job.private_core_count, other.private_core_count)
-                is_mixed_pair = bool(job.resources) != bool(other.resources) and not (job.idle_cgroup or other.idle_cgroup)
-                if job is not other and (job.private_core_count or is_mixed_pair):
+                if job is not other and (job.private_core_count or bool(job.resources) != bool(other.resources)):
                     self.assertFalse(cores & other_cores)
 
     def test_each_job_starts_once_within_the_limits(self):
@@ -71,7 +70,7 @@ class SchedulerTest(unittest.TestCase):
                 scheduler.expand_parallel_jobs()
                 started_jobs += scheduler.start_jobs()
                 self.check_running_jobs(scheduler)
-                scheduler.finish_job(generator.choice(list(scheduler.running_jobs)))
+                scheduler.finish_job(generator.choice([*scheduler.running_jobs, *filter(None, [scheduler.running_idle_job])]))
             self.assertCountEqual(started_jobs, jobs)
 
     def test_build_overlaps_clusters(self):
@@ -83,15 +82,19 @@ class SchedulerTest(unittest.TestCase):
         scheduler.finish_job(jobs[1])
         self.assertEqual(scheduler.expand_parallel_jobs(), jobs[:1])
 
-    def test_few_cores_overlap_only_idle_jobs_with_clusters(self):
-        builds = [Job(name, [], is_parallel=True, idle_cgroup=Path("idle")) for name in ("build", "lint")]
+    def test_idle_jobs_overlap_all_others(self):
+        build, lint = (Job(name, [], is_parallel=True, idle_cgroup=Path("idle")) for name in ("build", "lint"))
         cluster, simulation = Job("cluster", [], resources={"clusters"}), Job("simulation", [])
+        serial, sanitized = Job("serial", [], private_core_count=1000), Job("sanitized", [])
         scheduler = Scheduler(list(range(8)))
-        scheduler.add_jobs([*builds, simulation, cluster])
-        self.assertCountEqual(scheduler.start_jobs(), [builds[0], cluster])
-        for finished_job, expected_jobs in ((builds[0], builds[1:]), (builds[1], []), (cluster, [simulation])):
+        scheduler.add_jobs([build, lint, serial, simulation, cluster])
+        self.assertCountEqual(scheduler.start_jobs(), [build, cluster])
+        for finished_job, added_jobs, expected_jobs in ((cluster, [], [simulation]), (simulation, [], [serial]),
+                                                        (build, [sanitized], [lint]), (serial, [], [sanitized])):
             scheduler.finish_job(finished_job)
+            scheduler.add_jobs(added_jobs)
             self.assertCountEqual(scheduler.start_jobs(), expected_jobs)
+        self.assertFalse(scheduler.has_pending_jobs())
 
 
 class SummaryTest(unittest.TestCase):

@@ -11,7 +11,10 @@ MIN_CORE_COUNT_FOR_OVERLAP = 16
 
 
 class Scheduler:
-    """Jobs with resources share a core only with each other and with jobs in an idle cgroup."""
+    """Jobs with resources never share a core with those that are bound by CPU time.
+
+    Jobs in an idle cgroup are exempt: one at a time runs on all cores, and delays no other job.
+    """
 
     def __init__(self, cores: list[int]) -> None:
         self.all_cores = frozenset(cores)
@@ -23,12 +26,22 @@ class Scheduler:
                                 "disk_clusters": MAX_DISK_CLUSTER_COUNT}
         self.pending_jobs: list[Job] = []
         self.running_jobs: dict[Job, frozenset[int]] = {}
+        self.pending_idle_jobs: list[Job] = []
+        self.running_idle_job: Job | None = None
 
     def add_jobs(self, jobs: list[Job]) -> None:
-        self.pending_jobs = sorted(self.pending_jobs + jobs, key=lambda job: -job.priority)
+        self.pending_idle_jobs += [job for job in jobs if job.idle_cgroup]
+        self.pending_jobs = sorted(self.pending_jobs + [job for job in jobs if not job.idle_cgroup],
+                                   key=lambda job: -job.priority)
+
+    def has_pending_jobs(self) -> bool:
+        return bool(self.pending_jobs or self.pending_idle_jobs)
 
     def finish_job(self, job: Job) -> None:
-        del self.running_jobs[job]
+        if job is self.running_idle_job:
+            self.running_idle_job = None
+        else:
+            del self.running_jobs[job]
 
     def list_shared_jobs(self) -> list[Job]:
         return [job for job in [*self.pending_jobs, *self.running_jobs] if not job.private_core_count]
@@ -46,14 +59,18 @@ class Scheduler:
         """Returns the jobs that start now, with their cores. Jobs with private cores come last."""
         shared_jobs = self.list_shared_jobs()
         compute_cores = self.get_compute_cores()
+        has_private_job = any(job.private_core_count for job in self.running_jobs)
         started_jobs = {}
+        if self.pending_idle_jobs and not self.running_idle_job:
+            self.running_idle_job = self.pending_idle_jobs.pop(0)
+            started_jobs[self.running_idle_job] = self.all_cores
         for job in self.pending_jobs:
             if job.private_core_count:
                 cores = None if shared_jobs else self.find_private_cores(job)
+            elif has_private_job:
+                cores = None
             elif job.resources:
                 cores = self.reserved_cores if self.has_resources(job) else None
-            elif job.idle_cgroup and self.has_compute_capacity(job, self.all_cores):
-                cores = self.all_cores
             elif compute_cores and self.has_compute_capacity(job, compute_cores):
                 cores = compute_cores
             else:
@@ -65,8 +82,7 @@ class Scheduler:
         return started_jobs
 
     def has_resources(self, job: Job) -> bool:
-        if any(not other.resources and not other.idle_cgroup and cores == self.all_cores
-               for other, cores in self.running_jobs.items()):
+        if any(not other.resources and cores == self.all_cores for other, cores in self.running_jobs.items()):
             return False
         used_counts = Counter(resource for other in self.running_jobs for resource in other.resources)
         return all(used_counts[resource] < self.resource_limits[resource] for resource in job.resources)
