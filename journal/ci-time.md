@@ -36,6 +36,7 @@ clang-tidy took 12 minutes, and the scripts that run alone take about 10, with m
 | Builds and lint run in a cgroup with `cpu.idle`, beside every other job | They use the idle time of the clusters and of the serial scripts. `nice` does not work across scheduling groups |
 | Each job has its own session | Busy threads of one test no longer starve the script of another |
 | Six loads are skipped below 12 to 16 cores | They stay unchanged for larger machines. See below |
+| Below 16 cores, ASan omits the label `load` and the seeds on several shards | About 6 minutes. They passed with ASan at e6c7fbd5, and the release build still runs them |
 | `syncfs_of_many_files_evicts_client.py` runs alone | Its set-up missed its 100 s twice beside other clusters |
 
 | Skipped load | On 8 cores |

@@ -28,24 +28,28 @@ class SanitizerBuild(NamedTuple):
     ctest_options: list[str]
 
 
-# Of the test programs with real mounts, the sanitizers run only `cli`, which starts every kind of daemon and moves
-# little data. SeedsReachTheRareEvents runs seeds until it has seen every rare event; other tests run seeds here.
-SANITIZER_BUILDS = [
-    SanitizerBuild("build-address", "address,undefined", ["all"],
-                   ["--label-exclude", "^(acceptance|check|formats|fuse|model|monitoring|packaging|reproductions|tools)$",
-                    "--exclude-regex", "SeedsReachTheRareEvents"]),
-    SanitizerBuild("build-thread", "thread", ["base_test", "rpc_test", "cli_test"],
-                   ["--label-regex", "^(base|rpc|cli)$"]),
-]
+def list_sanitizer_builds(core_count: int) -> list[SanitizerBuild]:
+    # Of the test programs with real mounts, the sanitizers run only `cli`, which starts every kind of daemon and moves
+    # little data. SeedsReachTheRareEvents runs seeds until it has seen every rare event; other tests run seeds here.
+    excluded_labels = "acceptance|check|formats|fuse|model|monitoring|packaging|reproductions|tools"
+    excluded_names = "SeedsReachTheRareEvents"
+    if core_count < MIN_CORE_COUNT_FOR_OVERLAP:
+        # With ASan, the simulated loads and the seeds on several shards take 45 CPU-minutes. build/ still runs them.
+        excluded_labels += "|load"
+        excluded_names += r"|^Simulation\.(2Shards|4Shards|Sharded|Unbatched|Reconfiguration|Quotas|Subscriptions)"
+    return [SanitizerBuild("build-address", "address,undefined", ["all"],
+                           ["--label-exclude", f"^({excluded_labels})$", "--exclude-regex", excluded_names]),
+            SanitizerBuild("build-thread", "thread", ["base_test", "rpc_test", "cli_test"],
+                           ["--label-regex", "^(base|rpc|cli)$"])]
 
 
 def make_parallel_job(name: str, command: list[str]) -> Job:
     return Job(name, command, REPOSITORY_DIRECTORY, is_parallel=True, priority=float("inf"))
 
 
-def make_sanitizer_build_job() -> Job:
+def make_sanitizer_build_job(builds: list[SanitizerBuild]) -> Job:
     commands = [shlex.join(["build_targets", build.directory_name, build.sanitizers, *build.targets])
-                for build in SANITIZER_BUILDS]
+                for build in builds]
     return make_parallel_job("sanitizer builds", ["bash", "-c", " && ".join(["source scripts/common.sh", *commands])])
 
 
@@ -98,12 +102,13 @@ def main() -> int:
     cores = sorted(os.sched_getaffinity(0))[:arguments.core_count]
     # A parallel job starts enough processes for the cores that it gets later.
     os.environ["CAPFS_JOBS"] = str(len(cores))
-    builds = [make_sanitizer_build_job()] if arguments.sanitizers else []
+    sanitizer_builds = list_sanitizer_builds(len(cores))
+    builds = [make_sanitizer_build_job(sanitizer_builds)] if arguments.sanitizers else []
 
     def list_dependent_jobs(job: Job) -> list[Job]:
         if job not in builds:
             return []
-        return [test_job for build in SANITIZER_BUILDS
+        return [test_job for build in sanitizer_builds
                 for test_job in list_test_jobs(REPOSITORY_DIRECTORY / build.directory_name, build.ctest_options,
                                                f"{build.directory_name}/")]
 
