@@ -50,3 +50,7 @@ clang-tidy took 12 minutes, and the scripts that run alone take about 10, with m
 
 A first run with 12 clusters, at load averages of 45 to 400, failed 9 of 1,354 tests. One was [KB759](bugs/kb759-link-fails-beside-rename-onto-placeholder.md), and one [KB765](bugs/kb765-starved-open-of-replaced-file-gets-estale.md).
 Three had inherited an ignored `SIGINT`, which the runner now resets. Four exceeded a time limit, among them `read_of_replaced_chunk_waits_for_dead_server`, with a read of 21.8 s.
+
+**Result.** The whole run of e6c7fbd5 took 71 minutes, with a cached release build and about a third of the ASan build cached. 5,128 jobs passed, and only the set-up of the `syncfs` script failed.
+The serial scripts then had an idle clang-tidy beside them, as they do now. The overlap with them, the shorter ASan selection and the skip of `pin_limit_ends_session` came after that run.
+With them, **a run with empty caches is estimated at 77 minutes, and has not been measured.**

@@ -46,7 +46,7 @@ Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one sho
 
 ## Weak tests
 
-- `.ci/run` [fits 8 cores](ci-time.md#eight-cores) with little margin. Six loads are skipped there. Four of them passed on 32 cores with all or most of the speed changes, except as the next row says; the other two last passed on 8.
+- `.ci/run` takes [an estimated 77 minutes](ci-time.md#eight-cores) on 8 cores with empty caches. 35 simulated tests run there only without ASan, and six loads are skipped. Four of them passed on 32 cores with all or most of the speed changes, except as the next row says; the other two last passed on 8.
 - `data_server_overload_does_not_end.py` failed in 3 of 12 runs on 32 cores, with and without the speed changes (KB611).
 - No second reader has checked the runner's changes, the skips, four rewritten tests of the image prefetch, or the paused backup's `CASE=rename`.
 - `docs/clones.md` said that a clone fetches only the blocks that are read. The prefetch of 0.5.0 already fetched more, and the page now says so.
