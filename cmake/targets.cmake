@@ -48,7 +48,8 @@ function(capfs_add_layer name)
 endfunction()
 
 # Adds the GoogleTest program ${name}_test from the .cc files in the current directory. The
-# remaining arguments are its dependencies. The caller may set additional_test_properties.
+# remaining arguments are its dependencies. The caller may set additional_test_properties, and
+# private_core_filter, a GoogleTest filter of the tests that get 4 cores of their own.
 function(capfs_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
@@ -60,7 +61,14 @@ function(capfs_add_test name)
   if(capfs_test_support IN_LIST ARGN)
     set(resource_properties RESOURCE_GROUPS clusters:1,disk_clusters:1)
   endif()
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES TIMEOUT 600 LABELS ${name} ${resource_properties}
-                                  ${additional_test_properties})
+  set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+              PROPERTIES TIMEOUT 600 LABELS ${name} ${resource_properties}
+                         ${additional_test_properties})
+  if(private_core_filter)
+    gtest_discover_tests(${name}_test TEST_FILTER -${private_core_filter} ${options})
+    gtest_discover_tests(${name}_test TEST_FILTER ${private_core_filter} ${options}
+                         RUN_SERIAL TRUE PROCESSORS 4)
+  else()
+    gtest_discover_tests(${name}_test ${options})
+  endif()
 endfunction()

@@ -30,7 +30,7 @@ json parse_report(const ProgramResult& result) {
 
 json expect_pass(const ProgramResult& result) {
   json report = parse_report(result);
-  EXPECT_EQ(report["verdict"], "pass") << result.output;
+  EXPECT_EQ(report["verdict"], "pass") << report["shortcomings"] << "\n" << result.output;
   EXPECT_EQ(result.exit_status, 0);
   return report;
 }

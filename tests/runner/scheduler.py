@@ -21,8 +21,8 @@ class Scheduler:
         has_overlap = len(cores) >= MIN_CORE_COUNT_FOR_OVERLAP
         self.compute_cores = frozenset(cores[:len(cores) * 3 // 8] if has_overlap else [])
         self.reserved_cores = self.all_cores - self.compute_cores
-        # A cluster uses less than half a core on average.
-        self.resource_limits = {"clusters": min(MAX_CLUSTER_COUNT, len(self.reserved_cores) * 5 // 4),
+        # A cluster uses less than a core on average.
+        self.resource_limits = {"clusters": min(MAX_CLUSTER_COUNT, len(self.reserved_cores)),
                                 "disk_clusters": MAX_DISK_CLUSTER_COUNT}
         self.pending_jobs: list[Job] = []
         self.running_jobs: dict[Job, frozenset[int]] = {}
