@@ -40,8 +40,9 @@ class BlobUsage {
   Task<Result<void>> add_chunks(const proto::DataBackupManifest* manifest,
                                 std::string page_digest) {
     const auto& lost_digests = manifest->lost_digests();
-    if (lost_digests.empty() && !added_page_digests_.insert(page_digest).second) co_return {};
+    if (added_page_digests_.contains(page_digest)) co_return {};
     CAPFS_CO_ASSIGN_OR_RETURN(const auto page, co_await read_catalog_page(&blobs_, page_digest));
+    if (lost_digests.empty()) added_page_digests_.insert(page_digest);
     for (const proto::BackupRecords::Segment& segment : page.segments()) {
       for (const proto::Extent& extent : segment.extents().extents()) {
         const proto::ChunkReference& chunk = extent.chunk();
@@ -131,19 +132,30 @@ Task<Result<PruningResult>> prune_backups(Repository* repository, BlobStore* blo
     if (has_error(is_own, ErrorCode::kCorrupt)) is_own = true;
     CAPFS_CO_RETURN_IF_ERROR(is_own);
     if (!*is_own) ++result.foreign_count;
-    if (*is_own && ++own_count > kept_count) {
+    if (*is_own && own_count >= kept_count) {
       removed_backups.push_back(backup);
-    } else if (const Result<void> added = co_await usage.add_backup(backup); !added) {
+      continue;
+    }
+    const Result<void> added = co_await usage.add_backup(backup);
+    if (added) {
+      if (*is_own) ++own_count;
+    } else if (*is_own &&
+               (has_error(added, ErrorCode::kNotFound) || has_error(added, ErrorCode::kCorrupt))) {
+      spdlog::warn("{} is damaged: {}", backup.object_name, added.error().message);
+      result.damaged_numbers.push_back(backup.number);
+    } else {
       co_return make_error(added.error().code, "nothing was pruned, because {} is unreadable: {}",
                            backup.object_name, added.error().message);
     }
   }
-  CAPFS_CO_RETURN_IF_ERROR(co_await blobs->compact_packs(&usage.digests));
+  const bool removes_blobs = result.damaged_numbers.empty();
+  if (removes_blobs) CAPFS_CO_RETURN_IF_ERROR(co_await blobs->compact_packs(&usage.digests));
   // First the manifests, so that an interruption leaves only complete backups.
   for (const StoredBackup& backup : std::views::reverse(removed_backups)) {
     CAPFS_CO_RETURN_IF_ERROR(co_await lock->remove_object(backup.object_name));
   }
   result.removed_count = removed_backups.size();
+  if (!removes_blobs) co_return result;
   CAPFS_CO_ASSIGN_OR_RETURN(result.freed_bytes, co_await blobs->remove_unused_packs(lock));
   co_return result;
 }

@@ -20,10 +20,13 @@ struct PruningResult {
   size_t removed_count = 0;
   size_t foreign_count = 0;  // The backups of other incarnations.
   uint64_t freed_bytes = 0;
+  // The kept backups that lack a page of their catalog, and so may need any blob.
+  std::vector<uint32_t> damaged_numbers;
 };
 
 // Removes all but the newest `kept_count` backups of the incarnation of `current`, and the blobs
-// that only those have used. Removes nothing if the catalog of a kept backup is unreadable.
+// that only those have used. A damaged one does not count, and no blob is removed while it stays.
+// Removes nothing if a backup of another incarnation is unreadable.
 Task<Result<PruningResult>> prune_backups(Repository* repository, BlobStore* blobs,
                                           RepositoryLock* lock,
                                           const proto::DataBackupManifest* current,

@@ -12,6 +12,8 @@ constexpr const char* kPublicationDirectory = "publications";
 constexpr const char* kHeartbeatName = "locks/heartbeat";
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kHeartbeatTimeout = 15s;
+// Writers that start together take over in the order of their names, this far apart.
+constexpr Duration kTakeoverSpacing = 3s;
 
 std::string get_lock_path(const std::string& name) { return get_object_path(kLockDirectory, name); }
 
@@ -28,11 +30,15 @@ Task<Result<void>> RepositoryLock::acquire_lock() {
   CAPFS_CO_ASSIGN_OR_RETURN(auto names, co_await repository_.list_objects(kLockDirectory));
   std::erase_if(names,
                 [&](const std::string& name) { return name == name_ || !is_content_name(name); });
-  if (!names.empty()) CAPFS_CO_RETURN_IF_ERROR(co_await wait_for_heartbeat_timeout());
-  for (const std::string& name : names) {
-    CAPFS_CO_RETURN_IF_ERROR(co_await repository_.remove_object(get_lock_path(name)));
+  if (!names.empty()) {
+    const auto rank = std::ranges::lower_bound(names, name_) - names.begin();
+    CAPFS_CO_RETURN_IF_ERROR(
+        co_await wait_for_heartbeat_timeout(kHeartbeatTimeout + rank * kTakeoverSpacing));
   }
   tasks_.spawn(send_heartbeats());
+  for (const std::string& name : names) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await remove_object(get_lock_path(name)));
+  }
   CAPFS_CO_RETURN_IF_ERROR(co_await check_lock());
   co_return co_await cancel_unfinished_manifests();
 }
@@ -94,11 +100,11 @@ Task<Result<std::string>> RepositoryLock::read_heartbeat() {
   co_return std::string(content->get_view());
 }
 
-Task<Result<void>> RepositoryLock::wait_for_heartbeat_timeout() {
+Task<Result<void>> RepositoryLock::wait_for_heartbeat_timeout(Duration timeout) {
   spdlog::info("the target is locked; waiting up to {} s for a heartbeat of the other backup",
-               kHeartbeatTimeout / 1s);
+               timeout / 1s);
   CAPFS_CO_ASSIGN_OR_RETURN(const std::string first_heartbeat, co_await read_heartbeat());
-  for (Duration delay = 0s; delay < kHeartbeatTimeout; delay += kHeartbeatInterval) {
+  for (Duration delay = 0s; delay < timeout; delay += kHeartbeatInterval) {
     co_await sleep_for(repository_.get_loop(), kHeartbeatInterval);
     CAPFS_CO_ASSIGN_OR_RETURN(const std::string heartbeat, co_await read_heartbeat());
     if (heartbeat != first_heartbeat) {

@@ -22,7 +22,7 @@ class RepositoryLock {
  private:
   Task<Result<void>> check_lock();
   Task<Result<void>> cancel_unfinished_manifests();
-  Task<Result<void>> wait_for_heartbeat_timeout();
+  Task<Result<void>> wait_for_heartbeat_timeout(Duration timeout);
   Task<Result<std::string>> read_heartbeat();
   Task<> send_heartbeats();
 

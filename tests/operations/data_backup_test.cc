@@ -589,6 +589,30 @@ TEST_F(DataBackupTest, DamageToAnyObjectIsDetectedAndNothingIsPublished) {
   EXPECT_OK(verify_store());
 }
 
+TEST_F(DataBackupTest, BackupWithoutItsCatalogIsNotCountedAndKeepsItsChunks) {
+  save_file(get_writer(), "/first", generate_bytes(20 * kKiB));
+  ASSERT_OK(back_up());
+  save_file(get_writer(), "/second", generate_bytes(20 * kKiB));
+  ASSERT_OK(back_up());
+  const auto old_objects = store->objects;
+  save_file(get_writer(), "/third", generate_bytes(20 * kKiB));
+  ASSERT_OK(back_up());
+  auto removed_objects = store->objects;
+  std::erase_if(removed_objects, [&](const auto& entry) {
+    return !entry.first.starts_with("packs/") || old_objects.contains(entry.first);
+  });
+  for (const auto& [name, content] : removed_objects) store->objects.erase(name);
+  for (const char* path : {"/first", "/second", "/third"}) remove_file(path);
+
+  const PruningResult pruning = back_up({.kept_count = 2}).value().pruning.value();
+  EXPECT_THAT(pruning.damaged_numbers, ElementsAre(3));
+  EXPECT_EQ(pruning.removed_count, 1);
+  EXPECT_EQ(pruning.freed_bytes, 0);
+  store->objects.merge(removed_objects);
+  EXPECT_OK(verify_store());
+  EXPECT_GT(back_up({.kept_count = 2}).value().pruning.value().freed_bytes, 60 * kKiB);
+}
+
 TEST_F(DataBackupTest, RestoreResumesAfterACrashAtAnyTime) {
   create_sample_tree();
   const Tree tree = read_tree();

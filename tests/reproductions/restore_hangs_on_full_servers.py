@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB636
-# Slow: it waits 40 s for the restore
 """O1, A10, F9: `backup restore` into a cluster without enough space fails with an error, or continues once it has space.
 
 The backup has 80 MiB, and the data server has room for about 40 MiB. Correct: the command exits within 40 s, or it

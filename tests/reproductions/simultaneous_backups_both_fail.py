@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB638
 """Of two `backup create` commands that start together, one succeeds, and the target stays intact.
 
 The store delays requests so that both commands write, list and remove locks at the same moments.

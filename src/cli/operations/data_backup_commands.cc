@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kMinProgressInterval = 1s;
 constexpr Duration kMaxProgressInterval = 10s;
+constexpr Duration kShutdownTimeout = 10s;
 
 std::string format_progress(const BackupProgress& progress) {
   std::string text(progress.phase);
@@ -86,6 +87,18 @@ Result<RestoreRequest> parse_restore_request(const BackupOptions& options) {
   return request;
 }
 
+// A successful restore has synced everything. The buffered writes of a failed one can wait without
+// a limit, as for space, and a repeated restore replaces their files.
+void shut_down_restore_client(SystemEventLoop& loop, Client& client) {
+  TaskScope scope;
+  const auto shutdown = start_task(loop, scope, client.shut_down());
+  if (shutdown.wait_for(kShutdownTimeout) != std::future_status::ready) {
+    loop.run_and_wait([&] { client.abandon_sessions("the restore has ended"); });
+  }
+  shutdown.wait();
+  loop.run_and_wait([] {});
+}
+
 Result<RestoreResult> restore_through_client(const BackupOptions& options,
                                              AdministratorSession& session,
                                              std::shared_ptr<ObjectStore> store,
@@ -121,7 +134,7 @@ Result<RestoreResult> restore_through_client(const BackupOptions& options,
                         restore_data_backup(&repository, manifest, &client->get_client(), request,
                                             set_quota, &progress),
                         progress);
-  std::ignore = run_task_and_wait(loop, client->get_client().shut_down());  // It has synced.
+  shut_down_restore_client(loop, client->get_client());
   runtime->stop_loops();
   return result;
 }
@@ -162,6 +175,12 @@ Result<void> run_data_create(const BackupOptions& options, std::shared_ptr<Objec
   if (options.kept_count) {
     fmt::print("Removed {} older backups and {}.\n", pruning.removed_count,
                format_bytes(pruning.freed_bytes));
+  }
+  for (const uint32_t number : pruning.damaged_numbers) {
+    fmt::print(
+        "Backup {} lacks a part of its metadata, so no data is removed while it is kept. To give "
+        "it up, remove its object in {}/.\n",
+        number, kManifestDirectory);
   }
   if (pruning.foreign_count > 0) {
     fmt::print(
