@@ -38,7 +38,27 @@ Result<InodeId> find_mount_root(const MountOptions& options, const AccessScope& 
       should_take_over ? options.process_options.takeover_timeout : kResolutionTimeout);
 }
 
-Result<void> run_mount(const MountOptions& options) {
+// A working directory on the mount would keep that busy for as long as the daemon runs.
+Result<void> leave_working_directory(MountOptions& options) {
+  MountProcessOptions& process_options = options.process_options;
+  for (std::filesystem::path* path :
+       {&options.access.cluster_file, &options.access.credentials_file, &options.result_file,
+        &process_options.cache_directory, &process_options.mount_point,
+        &process_options.pid_file}) {
+    if (path->empty() || path->is_absolute()) continue;
+    std::error_code error;
+    const std::filesystem::path absolute_path = std::filesystem::absolute(*path, error);
+    if (error) return make_system_error(error.value(), "cannot find the working directory");
+    *path = absolute_path;
+  }
+  return check_system_call(chdir("/"), "enter", "/");
+}
+
+Result<void> run_mount(const MountOptions& command_options) {
+  MountOptions options = command_options;
+  if (options.process_options.should_take_over) {
+    CAPFS_RETURN_IF_ERROR(leave_working_directory(options));
+  }
   MountProcessOptions process_options = options.process_options;
   CAPFS_RETURN_IF_ERROR(check_client_name(process_options.client_options.client_name));
   process_options.cluster_file = options.access.cluster_file;

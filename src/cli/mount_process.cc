@@ -26,6 +26,7 @@
 #include "cli/restart_supervisor.h"
 #include "cli/session_closer.h"
 #include "cli/takeover.h"
+#include "client/session_record.h"
 #include "fuse/abort_barrier.h"
 #include "fuse/channel/thread_priority.h"
 #include "fuse/handlers/request_router.h"
@@ -199,6 +200,7 @@ Result<void> serve_mount(const MountProcessOptions& options, const ClusterConfig
       loop, client, connection, kernel, metrics,
       {options.cache_directory, list_spooled_programs(options), options.allows_ineffective_msync});
   fuse::MountRecorder recorder(loop, client, restart);
+  invalidator.set_replay_handler(std::bind_front(&fuse::MountRecorder::record_write, &recorder));
   fuse::RequestRouter router({loop,
                               client,
                               connection,
@@ -305,6 +307,20 @@ Result<int> acquire_exit_lock(const std::filesystem::path& path) {
   return file.release();
 }
 
+// Returns those of `files` whose session no daemon has closed yet.
+std::vector<SyncedFile> select_unclosed_files(const proto::SessionFile& record,
+                                              const std::vector<SyncedFile>& files) {
+  std::vector<SyncedFile> unclosed_files;
+  for (int shard_id = 0; shard_id < record.sessions_size(); ++shard_id) {
+    for (const proto::CloseSessionRequest& request : make_close_requests(record, shard_id, files)) {
+      for (const InodeId inode_id : request.synced_inode_ids()) {
+        unclosed_files.push_back({inode_id, request.session().session_id()});
+      }
+    }
+  }
+  return unclosed_files;
+}
+
 // The counterpart of take_over_mount().
 Result<fuse::MountLock> create_mount(MountProcessOptions& options, const ClusterConfig& config,
                                      MountResources& resources) {
@@ -399,6 +415,13 @@ Result<void> run_mount_process(MountProcessOptions options) {
   // The next daemon could not take over a file whose writes bypass the connection.
   if (!options.spooled_programs.empty()) restart.cancel_restarts();
   if (restart.generation > 1) lock.load_synced_files();
+  if (!lock.get_synced_files().empty()) {
+    CAPFS_ASSIGN_OR_RETURN(const std::string instance_id,
+                           make_instance_id(options.cache_directory));
+    lock.retain_synced_files(select_unclosed_files(
+        read_session_record(*resources.disk, config.cluster_id, instance_id, &restart.client),
+        lock.get_synced_files()));
+  }
   CAPFS_ASSIGN_OR_RETURN(
       resources.watchdog,
       fuse::Watchdog::start(

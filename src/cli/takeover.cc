@@ -1,10 +1,15 @@
 #include "cli/takeover.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+
+#include <fstream>
+#include <sstream>
 
 #include "base/log.h"
 #include "base/text.h"
@@ -59,6 +64,69 @@ Properties describe_mount(const MountProcessOptions& options, const ClusterConfi
   return properties;
 }
 
+uint64_t get_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+// The successor opens each name that this daemon has pinned, and needs the other half of its limit
+// for its own work. See SystemDentryKernel::get_pin_limit().
+Result<void> check_descriptor_limit(uint64_t successor_limit) {
+  const uint64_t own_limit = get_descriptor_limit();
+  if (successor_limit >= own_limit) return {};
+  const auto descriptors = fuse::list_numbered_entries("/proc/self/fd");
+  const uint64_t min_limit =
+      descriptors ? std::min<uint64_t>(2 * descriptors->size(), own_limit) : own_limit;
+  if (successor_limit >= min_limit) return {};
+  return make_error(ErrorCode::kOverloaded,
+                    "the new process has a limit of {} descriptors (ulimit -Hn), and needs {}",
+                    successor_limit, min_limit);
+}
+
+// With an empty `path`, it examines `descriptor` itself. Needs no reply for that file's attributes.
+bool is_on_device(int descriptor, const std::filesystem::path& path, dev_t device_number) {
+  struct statx status{};
+  return statx(descriptor, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+         makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
+}
+
+// The new daemon would wait for itself at each use of a file of its mount, and keep that busy. This
+// replaces such inherited descriptors, and fails for a file that the process needs.
+Result<void> exclude_files_of_mount(const MountProcessOptions& options, dev_t device_number) {
+  const auto refuse = [](std::string_view name) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the new process needs {}, which is on the mount", name);
+  };
+  const std::string device =
+      fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    std::istringstream fields(line);
+    std::string ignored_field;
+    std::string mapped_device;
+    std::string path;
+    fields >> ignored_field >> ignored_field >> ignored_field >> mapped_device >> ignored_field;
+    if (mapped_device != device) continue;
+    std::getline(fields >> std::ws, path);
+    return refuse(fmt::format("the program file \"{}\"", escape_bytes(path)));
+  }
+  if (is_on_device(STDERR_FILENO, "", device_number)) return refuse("its standard error");
+  if (!options.pid_file.empty() &&
+      is_on_device(AT_FDCWD, options.pid_file.parent_path(), device_number)) {
+    return refuse("its --pid-file");
+  }
+  for (const uint32_t number :
+       fuse::list_numbered_entries("/proc/self/fd").value_or(std::vector<uint32_t>())) {
+    const auto descriptor = static_cast<int>(number);
+    if (!is_on_device(descriptor, "", device_number)) continue;
+    const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+    CAPFS_RETURN_IF_ERROR(
+        check_system_call(dup2(null_device.get(), descriptor), "open", "/dev/null"));
+  }
+  return {};
+}
+
 proto::TakeoverRequest make_request(const MountProcessOptions& options,
                                     const ClusterConfig& config) {
   Properties properties = describe_mount(options, config);
@@ -74,6 +142,7 @@ proto::TakeoverRequest make_request(const MountProcessOptions& options,
   proto::TakeoverRequest request;
   request.mutable_properties()->insert(properties.begin(), properties.end());
   request.set_timeout_ns(options.takeover_timeout.count());
+  request.set_descriptor_limit(get_descriptor_limit());
   return request;
 }
 
@@ -105,11 +174,8 @@ void close_listening_sockets() {
 Result<fuse::MountRecord> find_running_mount(const MountProcessOptions& options,
                                              const std::string& instance_id) {
   const auto mount = fuse::MountLock::find_mount(options.cache_directory, instance_id);
-  struct statx status{};
   if (mount &&
-      statx(fuse::open_mount_point(options.mount_point).get(), "",
-            AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
-      makedev(status.stx_dev_major, status.stx_dev_minor) == mount->device_number) {
+      is_on_device(fuse::open_mount_point(options.mount_point).get(), "", mount->device_number)) {
     return *mount;
   }
   return make_error(
@@ -148,6 +214,9 @@ Result<fuse::MountLock> take_over_mount(const MountProcessOptions& options,
   // The new daemon could not be found for the next takeover.
   if (const auto access = fuse::MountLock::check_write_access(options.cache_directory); !access) {
     return refuse(access.error());
+  }
+  if (const auto result = exclude_files_of_mount(options, mount.device_number); !result) {
+    return refuse(result.error());
   }
   std::string request = make_request(options, config).SerializeAsString();
   const Result<TakeoverPeer> daemon = connect_for_takeover(mount, kResponseTimeout);
@@ -272,14 +341,19 @@ Result<void> TakeoverListener::serve_successor(const TakeoverPeer& successor, Sy
   if (resources_.is_container_init) {
     return make_error(ErrorCode::kNotSupported, "its exit would end the container");
   }
+  CAPFS_RETURN_IF_ERROR(check_descriptor_limit(request.descriptor_limit()));
+  const auto exit_daemon = [&] {
+    // The daemon pins further names during the drain.
+    const Result<void> result = check_descriptor_limit(request.descriptor_limit());
+    return (result ? pass_mount_and_exit(successor, recorder) : result).error();
+  };
   spdlog::info("draining the mount for a takeover by process_id={}", successor.process_id);
   return tl::unexpected(run_task_and_wait(
       loop,
-      drainer.drain_and_exit(
-          {.timeout = Duration(request.timeout_ns()),
-           .gate = resources_.gate.get(),
-           .check_continuation = [&] { return check_continuation(successor); },
-           .exit_daemon = [&] { return pass_mount_and_exit(successor, recorder).error(); }})));
+      drainer.drain_and_exit({.timeout = Duration(request.timeout_ns()),
+                              .gate = resources_.gate.get(),
+                              .check_continuation = [&] { return check_continuation(successor); },
+                              .exit_daemon = exit_daemon})));
 }
 
 Result<void> TakeoverListener::check_continuation(const TakeoverPeer& successor) const {

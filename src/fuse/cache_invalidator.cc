@@ -166,11 +166,13 @@ void CacheInvalidator::replay_spooled_pages() {
       client_->abandon_sessions("the watchdog has discarded dirty mapped pages");
     }
   }
+  watchdog_.get_spool().release_pages();
 }
 
 // Returns false if the pages are lost, and the client does not know that yet.
 bool CacheInvalidator::replay_pages(const SpooledPages& pages) {
   const NodePointer node = nodes_.find_node(pages.node_id);
+  if (node) replay_handler_(node->inode_id);
   // apply_late_zeroing() needs a caller of fallocate() that still waits for the WRITE.
   if (!node || node->size_state.may_be_zeroed({pages.offset, pages.offset + pages.data.size()})) {
     return false;

@@ -53,6 +53,10 @@ class CacheInvalidator final : public KernelCache {
   void set_client(Client* client) { client_ = client; }
   // Set it before the loop starts.
   void set_pinned_pages(PinnedPageMonitor* pinned_pages) { pinned_pages_ = pinned_pages; }
+  // `handler` is called for each file of which replay_spooled_pages() takes a page.
+  void set_replay_handler(std::function<void(InodeId)> handler) {
+    replay_handler_ = std::move(handler);
+  }
   // Passes the dirty pages that the watchdog has received to the client, or reports their loss.
   // Call it before anything that could read, change or commit the older bytes, or drop the intent
   // of a mapping. Each invalidation ends with it.
@@ -83,6 +87,7 @@ class CacheInvalidator final : public KernelCache {
   DirectoryFollower* follower_ = nullptr;
   Client* client_ = nullptr;
   PinnedPageMonitor* pinned_pages_ = nullptr;
+  std::function<void(InodeId)> replay_handler_;
   const std::shared_ptr<void> page_reply_token_ = std::make_shared<bool>();
   // For each running invalidate_shard(), whose coroutine can outlive this object.
   using NodeLists = std::list<std::vector<NodePointer>>;

@@ -29,6 +29,7 @@ class PageSpoolTest : public testing::Test {
       records.push_back(
           fmt::format("{}:{}:{}", pages.node_id, pages.offset, pages.data.get_view()));
     }
+    spool->release_pages();
     return records;
   }
 
@@ -41,6 +42,16 @@ TEST_F(PageSpoolTest, ReturnsEachWriteOnceInTheOrderOfItsReply) {
   ASSERT_TRUE(append_write(2, "second"));
   EXPECT_THAT(take_records(), ElementsAre("7:4:first", "7:2:second"));
   EXPECT_THAT(take_records(), IsEmpty());
+}
+
+TEST_F(PageSpoolTest, ListsANodeUntilTheOutermostReleaseOfItsPages) {
+  ASSERT_TRUE(append_write(2, "first"));
+  EXPECT_THAT(spool->list_unreleased_nodes(), ElementsAre(7));
+  EXPECT_EQ(spool->take_pages().size(), 1U);
+  EXPECT_THAT(take_records(), IsEmpty());
+  EXPECT_THAT(spool->list_unreleased_nodes(), ElementsAre(7));
+  spool->release_pages();
+  EXPECT_THAT(spool->list_unreleased_nodes(), IsEmpty());
 }
 
 TEST_F(PageSpoolTest, RefusesWritesAboveTheCapacityAndReleasesTheMemoryOfTakenOnes) {

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Expected failure: KB632
 """K17: a daemon with a writable descriptor crashes while the metadata servers are down, and a waiting job is killed.
 
-Correct: SIGKILL ends the job's call within 3 s; the script allows 20 s. WITHOUT_TRIGGER=1 leaves the daemon running.
+Correct: SIGKILL ends the job's call within 3 s; the script allows 20 s. The job with that descriptor exits too.
+WITHOUT_TRIGGER=1 leaves the daemon running.
 """
 import os
 import signal
@@ -18,7 +18,7 @@ from support_restart import write_and_sync
 def check_behavior(cluster: Cluster) -> Result:
     mount_point = cluster.mounts[0]
     with open(mount_point / "log", "wb") as log_file:
-        subprocess.Popen(["sleep", "100"], stdout=log_file)
+        writer = subprocess.Popen(["sleep", "100"], stdout=log_file)
         write_and_sync(log_file.fileno(), b"line")
     names = list_process_names(cluster, "metadata")
     stop_processes(cluster, names, signal.SIGKILL)
@@ -33,7 +33,8 @@ def check_behavior(cluster: Cluster) -> Result:
                           "the job does not wait")
         time.sleep(2)
         job.kill()
-        has_exited = wait_until(lambda: job.poll() is not None, 20)
+        writer.kill()
+        has_exited = wait_until(lambda: None not in (job.poll(), writer.poll()), 20)
     finally:
         start_processes(cluster, names)
     wait_until(lambda: job.poll() is not None, 60)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected failure: KB762 (race)
+# Variant: CASE=mapped
 """J2, J3: a crash fails only the descriptors of files with unsaved state.
 
 A job stores to a mapping. The daemon is paused until its watchdog has spooled that page, and continues with its session.
@@ -9,19 +9,12 @@ A run in which the pause ends the session does not show the fault.
 """
 import mmap
 import os
-import re
 import signal
 import time
-from pathlib import Path
 
 from harness import LIBC, Cluster, Result, compare_values, get_outcome, run_reproduction, wait_until
 from support_operations import HAS_TRIGGER
-from support_restart import DEV_OPTIONS, crash_daemon, write_and_sync
-
-
-def is_page_mapped(path: Path) -> bool:
-    smaps = Path("/proc/self/smaps").read_text()
-    return int(re.search(re.escape(str(path)) + r"\n.*?Rss: +(\d+)", smaps, re.S)[1]) > 0
+from support_restart import DEV_OPTIONS, crash_daemon, is_page_mapped, write_and_sync
 
 
 def check_behavior(cluster: Cluster) -> Result:

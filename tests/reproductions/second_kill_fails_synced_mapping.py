@@ -4,7 +4,6 @@
 Correct (J2, J3, KB17): the watchdogs survive and nothing is unsaved, so another mount reads the synced bytes.
 WITHOUT_TRIGGER=1 omits the second kill. DELAY_MS is the time from the successor's PID file to its kill.
 """
-# Expected failure: KB745 (race)
 import mmap
 import os
 import signal

@@ -4,7 +4,6 @@
 A daemon with CAP_SYS_NICE has the policy SCHED_IDLE, and shares its core with busy jobs. The metadata servers are paused
 for 0.8 leases. Correct: its buffered write is saved by a later fsync. WITHOUT_TRIGGER=1 omits the pause.
 """
-# Expected failure: KB733 (race)
 import os
 import signal
 import time

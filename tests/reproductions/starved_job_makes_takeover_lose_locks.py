@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-# Expected failure: KB656 (race)
 # Serial: its busy jobs would delay the threads of other scripts on their core
 """J11, F6: a takeover runs while a low-priority job with an open file of the mount waits for a core inside read(/dev/zero).
 
 The SCHED_IDLE job shares one core with 24 busy jobs. The daemons have the other cores, and no server fails.
 Correct: the takeover keeps another job's lock and removed open file, whether it succeeds or is refused.
+A descriptor from before the takeover then reads another mount's append.
 WITHOUT_TRIGGER=1 gives the job the normal priority. The job reads no page cache, so it delays no other mount.
 """
 import fcntl
@@ -56,6 +56,7 @@ def check_behavior(cluster: Cluster) -> Result:
     ChildCall(read_zeros, local / "input", core, state)
     require_condition(wait_until(lambda: state[HAS_STARTED], 60), "the job has not started within 60 s")
     lock_descriptor, removed_descriptor = os.open(local / "lock", os.O_RDONLY), os.open(local / "removed", os.O_RDONLY)
+    input_descriptor = os.open(local / "input", os.O_RDONLY)
     fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
     os.unlink(remote / "removed")
     state[IS_BUSY] = 1
@@ -65,12 +66,15 @@ def check_behavior(cluster: Cluster) -> Result:
     takeover = run_command(CAPFS, "dev", "restart", cluster.directory, "client-0", check=False)
     os.listdir(local)
     print(f"exit_status={takeover.returncode} takeover_seconds={time.monotonic() - start_time:.1f}")
+    write_synced(remote / "input", b" appended", os.O_APPEND)
     state[IS_BUSY] = 0
     remote_outcome = get_outcome(fcntl.flock, os.open(remote / "lock", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    return compare_values({"other mount's lock": "EAGAIN", "locked file": b"content", "removed file": b"content"},
+    return compare_values({"other mount's lock": "EAGAIN", "locked file": b"content", "removed file": b"content",
+                           "extended file": b"content appended"},
                           {"other mount's lock": remote_outcome or "granted",
                            "locked file": get_outcome(os.pread, lock_descriptor, 7, 0),
-                           "removed file": get_outcome(os.pread, removed_descriptor, 7, 0)})
+                           "removed file": get_outcome(os.pread, removed_descriptor, 7, 0),
+                           "extended file": get_outcome(os.pread, input_descriptor, 100, 0)})
 
 
 run_reproduction(check_behavior, "--shards", "1")

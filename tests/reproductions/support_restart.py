@@ -1,6 +1,8 @@
 """Replaces the daemons of a cluster: by a crash if it has --restart-clients, or by a takeover."""
 import os
+import re
 import signal
+from pathlib import Path
 
 from harness import CAPFS, Cluster, get_outcome, require_condition, run_command, wait_until
 
@@ -29,6 +31,11 @@ def crash_daemon(cluster: Cluster, name: str = "client-0") -> None:
 
 def take_over_daemon(cluster: Cluster, name: str = "client-0") -> None:
     run_command(CAPFS, "dev", "restart", cluster.directory, name)
+
+
+def is_page_mapped(path: Path) -> bool:
+    smaps = Path("/proc/self/smaps").read_text()
+    return int(re.search(re.escape(str(path)) + r"\n.*?Rss: +(\d+)", smaps, re.S)[1]) > 0
 
 
 def write_and_sync(descriptor: int, content: bytes) -> object:

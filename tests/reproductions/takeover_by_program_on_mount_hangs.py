@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB633
 """J11, J12: an operator starts `capfs mount --takeover` from a copy of the program that is stored on that mount.
 
 Correct: the takeover succeeds or is refused, and the mount keeps working. WITHOUT_TRIGGER=1 uses a copy on the local disk.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB633
 """J11, J12: a process whose hard limit is 1,024 descriptors takes over a mount with 2,000 cached names.
 
 Correct: the takeover succeeds or is refused, and the mount keeps working. WITHOUT_TRIGGER=1 uses a limit of 8,192.

@@ -185,8 +185,10 @@ ReaderBarrier::Candidates ReaderBarrier::find_reading_processes(const FileFilter
   return candidates;
 }
 
-void ReaderBarrier::wait_for_readers(const FileFilter& is_selected,
-                                     const std::set<uint32_t>& opener_ids) {
+bool ReaderBarrier::wait_for_readers(const FileFilter& is_selected,
+                                     const std::set<uint32_t>& opener_ids,
+                                     std::optional<Duration> timeout) {
+  const auto start_time = std::chrono::steady_clock::now();
   const Candidates candidates = find_reading_processes(is_selected);
   std::vector<RunnableThread> threads;
   // The directory of any thread lists all threads of its process.
@@ -207,9 +209,11 @@ void ReaderBarrier::wait_for_readers(const FileFilter& is_selected,
   for (Duration interval = kMinPollInterval; !is_cancelled_;
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
     std::erase_if(threads, [](RunnableThread& thread) { return thread.has_progressed(); });
-    if (threads.empty()) return;
+    if (threads.empty()) return true;
+    if (timeout && std::chrono::steady_clock::now() - start_time >= *timeout) break;
     std::this_thread::sleep_for(interval);
   }
+  return false;
 }
 
 void ReaderBarrier::wait_for_file(InodeId inode_id, const std::set<uint32_t>& opener_ids) {
@@ -221,11 +225,12 @@ void ReaderBarrier::wait_for_file(InodeId inode_id, const std::set<uint32_t>& op
       opener_ids);
 }
 
-void ReaderBarrier::wait_for_file_system(dev_t device_number) {
+bool ReaderBarrier::wait_for_file_system(dev_t device_number, std::optional<Duration> timeout) {
   // The devices of overlayfs have the major number 0.
-  wait_for_readers([device_number](const FileIdentity& file) {
+  const auto is_selected = [device_number](const FileIdentity& file) {
     return major(file.device_number) == 0 || file.device_number == device_number;
-  });
+  };
+  return wait_for_readers(is_selected, /*opener_ids=*/{}, timeout);
 }
 
 }  // namespace capfs::fuse

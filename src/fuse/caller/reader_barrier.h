@@ -25,7 +25,8 @@ class ReaderBarrier {
   // Also checks the processes of the threads `opener_ids`: a descriptor may be closed during a
   // read, or be in a thread's own table.
   void wait_for_file(InodeId inode_id, const std::set<uint32_t>& opener_ids);
-  void wait_for_file_system(dev_t device_number);
+  // Returns false if a thread may still be between those steps after `timeout`.
+  bool wait_for_file_system(dev_t device_number, std::optional<Duration> timeout = std::nullopt);
   // Makes all running and later waits return.
   void cancel_waits() { is_cancelled_ = true; }
 
@@ -54,7 +55,8 @@ class ReaderBarrier {
   void scan_processes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Concurrent callers share a scan that starts after their calls.
   Candidates find_reading_processes(const FileFilter& is_selected);
-  void wait_for_readers(const FileFilter& is_selected, const std::set<uint32_t>& opener_ids = {});
+  bool wait_for_readers(const FileFilter& is_selected, const std::set<uint32_t>& opener_ids,
+                        std::optional<Duration> timeout = std::nullopt);
 
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<uint64_t> scan_count_ = 0;

@@ -27,6 +27,11 @@ RestoredHandle convert_record(FileHandle handle, const HandleRecord& record,
           .lock_owners = std::move(lock_owners)};
 }
 
+// A write depends on the file's attributes. A plain reader need not wait.
+bool needs_shard(const HandleRecord& record) {
+  return record.is_image || record.may_have_lock || (record.flags & O_ACCMODE) != O_RDONLY;
+}
+
 }  // namespace
 
 void MountRestorer::start_restoration(RestartState* state, NodeRecorder* nodes,
@@ -50,15 +55,25 @@ void MountRestorer::start_restoration(RestartState* state, NodeRecorder* nodes,
     handles_.restore_handle(*node, handle, record);
     if (record.is_image) images_.pin_version(node->id, handle, record.is_file_backed_mount);
     if (node->is_writable()) context_.pinned_pages.restore_node(node);
+    if (state->has_unfinished_readers && node->handles.readable_count > 0) {
+      // The next extension and the opening of the gate then run the ReaderBarrier.
+      node->size_state.unrequested_page_offset = 0;
+      node->size_state.needs_copy_barrier = true;
+    }
+    if (needs_shard(record)) ++pending_handle_counts_[record.inode_id];
     handles.emplace_back(handle, record);
   }
   context_.connection.inherit_requests(std::move(requests));
-  is_finished_ = false;
+  is_kernel_restored_ = false;
   tasks_.spawn(restore_kernel_state(state, nodes, clone, std::move(handles)));
 }
 
 Task<> MountRestorer::wait_until_finished() {
-  while (!is_finished_) co_await finished_.wait();
+  while (!is_finished()) co_await progressed_.wait();
+}
+
+Task<> MountRestorer::wait_until_restored(InodeId inode_id) {
+  while (!is_restored(inode_id)) co_await progressed_.wait();
 }
 
 Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* nodes,
@@ -73,21 +88,18 @@ Task<> MountRestorer::restore_kernel_state(RestartState* state, NodeRecorder* no
     if (node && open_node_ids.insert(node->id).second) {
       steps.push_back(context_.sizes.restore_node(node));
     }
-    // A write depends on the file's attributes. A plain reader need not delay the other shards.
-    if (record.is_image || record.may_have_lock || (record.flags & O_ACCMODE) != O_RDONLY) {
-      steps.push_back(reopen_file(handle, record));
-    } else {
-      tasks_.spawn(reopen_file(handle, record));
-    }
+    tasks_.spawn(reopen_file(handle, record));
   }
   nodes->expire_inherited_entries();
   if (!steps.empty()) co_await wait_for_all(context_.loop, std::move(steps));
   co_await context_.kernel.reopen_all_read_gates();
+  state->has_unfinished_readers = false;
   state->restored_generation = state->generation.load();
   // No move of a working directory is announced to this daemon before it has looked its path up.
   context_.follower.schedule_process_scan();
-  is_finished_ = true;
-  finished_.notify_all();
+  is_kernel_restored_ = true;
+  progressed_.notify_all();
+  co_await wait_until_finished();
   spdlog::info("restored the mount with handle_count={}", handles.size());
 }
 
@@ -101,6 +113,9 @@ Task<> MountRestorer::reopen_file(FileHandle handle, HandleRecord record) {
   } else {
     std::ignore = co_await context_.client.get_attributes(record.inode_id);
   }
+  if (!needs_shard(record) || --pending_handle_counts_.at(record.inode_id) > 0) co_return;
+  pending_handle_counts_.erase(record.inode_id);
+  if (is_kernel_restored_) progressed_.notify_all();
 }
 
 }  // namespace capfs::fuse

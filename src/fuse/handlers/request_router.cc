@@ -18,6 +18,11 @@ void observe_caller(SizeSynchronizer& sizes, Node& node, const fuse_in_header& h
   sizes.observe_request(node, header.pid, std::ranges::count(kLockedOpcodes, header.opcode) > 0);
 }
 
+bool may_use_other_files(const fuse_in_header& header) {
+  constexpr std::array kOpcodes{FUSE_COPY_FILE_RANGE, FUSE_SYNCFS, FUSE_IOCTL};
+  return std::ranges::count(kOpcodes, header.opcode) > 0;
+}
+
 }  // namespace
 
 RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
@@ -46,18 +51,23 @@ Task<> RequestRouter::run_handler(Request request, RequestKind kind, Interruptio
   if (!node) co_return co_await entries_.answer_unknown_node(&request, request.get_header().nodeid);
   if (context_.dentries.answer_own_request(request, *node, context_.sizes)) co_return;
   if (opener_.answer_own_request(request, *node)) co_return;
-  if (!restorer_.is_finished()) co_await restorer_.wait_until_finished();
+  Cancellation cancellation([this, &request] {
+    return request.is_answered() || context_.connection.was_resent(request.get_header());
+  });
+  const InterruptMonitor::Registration registration(interrupt_monitor_, request, cancellation,
+                                                    interruption);
+  if (!restorer_.is_finished()) {
+    if (may_use_other_files(request.get_header())) co_await restorer_.wait_until_finished();
+    co_await restorer_.wait_until_restored(node->inode_id);
+    // The FLUSH of a killed caller must still release its locks.
+    if (request.is_answered() && request.get_header().opcode != FUSE_FLUSH) co_return;
+  }
   if (request.get_header().opcode == FUSE_LOOKUP) {
     const Result<void> enabling = co_await context_.kernel.enable_read_gate();
     if (!enabling) co_return request.reply_error(enabling.error());
   }
   observe_caller(context_.sizes, *node, request.get_header());
   context_.connection.observe_caller(request.get_header().pid);
-  Cancellation cancellation([this, &request] {
-    return request.is_answered() || context_.connection.was_resent(request.get_header());
-  });
-  const InterruptMonitor::Registration registration(interrupt_monitor_, request, cancellation,
-                                                    interruption);
   const bool is_change = kind.type != RequestKind::Type::kRepeatable;
   if (is_change && drainer_.is_holding()) co_await drainer_.hold_change(&request, node, kind);
   if (is_change) drainer_.begin_change();
@@ -71,6 +81,20 @@ Task<> RequestRouter::run_handler(Request request, RequestKind kind, Interruptio
   const Result<void> result = co_await HandlerTask(std::move(task));
   if (has_error(result, ErrorCode::kStaleInode)) entries_.report_removed_inode(request);
   if (!result) request.reply_error(result.error());
+  request.reply_status(0);
+}
+
+// The next daemon would keep a handle whose RELEASE was answered before its record was erased.
+Task<> RequestRouter::release_file(Request request, FileHandle handle) {
+  const NodeId node_id = request.get_header().nodeid;
+  // A lock that the handle inherited after its close would never end.
+  if (const NodePointer node = context_.nodes.find_node(node_id);
+      node && restorer_.has_pending_handle(node->inode_id)) {
+    co_await restorer_.wait_until_restored(node->inode_id);
+  }
+  read_modes_.get_prefetcher().release_descriptor(node_id, handle);
+  handles_.release_file(node_id, handle);
+  data_.release_handle(node_id, handle);
   request.reply_status(0);
 }
 
@@ -285,12 +309,13 @@ struct RequestRouter::Callbacks {
     operations.fsync = [](fuse_req_t handle, fuse_ino_t, int, fuse_file_info* file) {
       submit(handle, kOnFatalSignal, &HandleHandlers::sync_file, file->fh);
     };
-    operations.release = [](fuse_req_t handle, fuse_ino_t node_id, fuse_file_info* file) {
-      submit_release(handle, [node_id, file_handle = file->fh](RequestRouter& router) {
-        router.read_modes_.get_prefetcher().release_descriptor(node_id, file_handle);
-        router.handles_.release_file(node_id, file_handle);
-        router.data_.release_handle(node_id, file_handle);
-      });
+    operations.release = [](fuse_req_t handle, fuse_ino_t, fuse_file_info* file) {
+      auto* router = static_cast<RequestRouter*>(&Connection::get_receiver(handle));
+      Request request(handle, get_header(RequestThreads::get_current_message()));
+      router->context_.loop.dispatch(
+          [router, request = std::move(request), file_handle = file->fh]() mutable {
+            router->tasks_.spawn(router->release_file(std::move(request), file_handle));
+          });
     };
     operations.fallocate = [](fuse_req_t handle, fuse_ino_t, int mode, off_t offset, off_t size,
                               fuse_file_info* file) {

@@ -27,7 +27,7 @@ class RequestRouter final : public RequestReceiver {
 
   // See ReadGate::Admission.
   Task<Result<void>> admit_read(InodeId inode_id, ReadCall call) {
-    co_await restorer_.wait_until_finished();
+    co_await restorer_.wait_until_restored(inode_id);
     co_return co_await admit_gated_read(&context_, inode_id, call);
   }
 
@@ -50,6 +50,7 @@ class RequestRouter final : public RequestReceiver {
 
  private:
   Task<> release_nodes(Callback on_released);
+  Task<> release_file(Request request, FileHandle handle);
   Task<> fail_after_handler(fuse_in_header header);
   Task<> fail_after_old_session(fuse_in_header header);
   struct Callbacks;

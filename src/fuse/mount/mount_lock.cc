@@ -28,12 +28,26 @@ std::optional<MountRecord> read_record(const std::filesystem::path& path,
   return record;
 }
 
+std::string format_synced_files(const std::vector<SyncedFile>& files) {
+  std::string text;
+  for (const SyncedFile& file : files)
+    text += fmt::format(" {} {}", file.inode_id, file.session_id);
+  return text + " end\n";
+}
+
 // A record without its end was cut short by a full disk.
 std::vector<SyncedFile> read_synced_files(const std::filesystem::path& path,
                                           const std::string& instance_id) {
   std::ifstream record(path);
   std::string word;
-  if (!(record >> word) || word != "-" + instance_id) return {};
+  if (!(record >> word)) return {};
+  if (word == instance_id) {
+    MountRecord mount;
+    record >> mount.device_number >> mount.daemon_id >> mount.socket_key >> word;
+    if (!record || word != "synced") return {};
+  } else if (word != "-" + instance_id) {
+    return {};
+  }
   std::vector<SyncedFile> files;
   for (SyncedFile file; record >> file.inode_id >> file.session_id;) files.push_back(file);
   record.clear();
@@ -120,19 +134,19 @@ Result<void> MountLock::record_mount(dev_t device_number) {
   if (getrandom(&mount_.socket_key, sizeof(mount_.socket_key), 0) < 0) {
     return make_system_error(errno, "getrandom");
   }
-  const std::string text = fmt::format("{} {} {} {}\n", instance_id_, device_number,
-                                       mount_.daemon_id, mount_.socket_key);
+  const std::string text =
+      fmt::format("{} {} {} {} synced{}", instance_id_, device_number, mount_.daemon_id,
+                  mount_.socket_key, format_synced_files(retained_files_));
   return check_system_call(pwrite(file_.get(), text.data(), text.size(), 0), "write", path_);
 }
 
 // Keeps the file's block, so that the next mount also starts on a full disk. After an error, that
 // mount only waits needlessly.
-void MountLock::record_invalidation(const std::vector<SyncedFile>& synced_files) const {
-  std::string text = "-" + instance_id_;
-  for (const SyncedFile& file : synced_files)
-    text += fmt::format(" {} {}", file.inode_id, file.session_id);
-  text += " end\n";
+std::vector<SyncedFile> MountLock::record_invalidation(std::vector<SyncedFile> synced_files) const {
+  synced_files.insert(synced_files.end(), retained_files_.begin(), retained_files_.end());
+  const std::string text = "-" + instance_id_ + format_synced_files(synced_files);
   std::ignore = pwrite(file_.get(), text.data(), text.size(), 0);
+  return synced_files;
 }
 
 }  // namespace capfs::fuse

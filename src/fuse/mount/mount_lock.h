@@ -21,8 +21,9 @@ struct MountRecord {
 
 // A lock in the cache directory that a daemon shares with its watchdog. A new daemon ends its
 // predecessor's sessions at once, so the kernel must no longer serve what it cached under them.
-// The file begins with "INSTANCE_ID DEVICE_NUMBER DAEMON_ID SOCKET_KEY" while those caches may be
-// valid. Otherwise it begins with "-", or with "-INSTANCE_ID [INODE_ID SESSION_ID]... end".
+// The file begins with "INSTANCE_ID DEVICE_NUMBER DAEMON_ID SOCKET_KEY synced FILES" while those
+// caches may be valid. Otherwise it begins with "-", or with "-INSTANCE_ID FILES". FILES is
+// "[INODE_ID SESSION_ID]... end".
 class MountLock {
  public:
   // Waits until the previous holders have exited, or fails with kBusy after about `lease_duration`.
@@ -45,9 +46,12 @@ class MountLock {
   // Call before the first reply that the kernel may cache.
   Result<void> record_mount(dev_t device_number);
   const MountRecord& get_mount() const { return mount_; }
-  // `synced_files` are for the next mount's ClientOptions.
-  void record_invalidation(const std::vector<SyncedFile>& synced_files = {}) const;
-  // Reads those of the last record_invalidation(), which another process may have called.
+  // `synced_files` are for the next mount's ClientOptions. Returns them with the retained ones.
+  std::vector<SyncedFile> record_invalidation(std::vector<SyncedFile> synced_files = {}) const;
+  // Each later record also lists `files`, because this daemon may end before it has closed their
+  // sessions.
+  void retain_synced_files(std::vector<SyncedFile> files) { retained_files_ = std::move(files); }
+  // Reads those of the last record, which another process may have written.
   void load_synced_files();
   // Those of the previous mount.
   const std::vector<SyncedFile>& get_synced_files() const { return synced_files_; }
@@ -60,6 +64,7 @@ class MountLock {
   FileDescriptor file_;
   MountRecord mount_;
   std::vector<SyncedFile> synced_files_;
+  std::vector<SyncedFile> retained_files_;
 };
 
 }  // namespace capfs::fuse

@@ -40,6 +40,10 @@ Task<> SizeSynchronizer::restore_node(NodePointer node) {
     // The call may have returned, or never have got its reply.
     if (state.size != current->size) state.replaced_sizes.insert(current->size);
     node->permissions = current->permissions;
+    // The Handover has removed the pages, and a read-ahead adds zeros only past the end.
+    if (state.unrequested_page_offset != kUnboundedEnd) {
+      state.unrequested_page_offset = std::min(state.size, current->size);
+    }
   }
   record_history(*node, state.answered_call);
   // A copy_file_range() that waits at the gate may have loaded any earlier size.

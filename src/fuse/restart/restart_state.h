@@ -118,7 +118,7 @@ struct RestartState {
   // A takeover needs the same value in both programs. Raise it with each change to the layout or
   // the meaning of this state, of the passed descriptors and BPF maps, or of the reply to
   // FUSE_INIT.
-  static constexpr uint32_t kFormatVersion = 2;
+  static constexpr uint32_t kFormatVersion = 3;
 
   using NodeRecords = RecordTable<NodeRecord, size_t{1} << 23>;
   using DirectoryRecords = RecordTable<DentryRecord, size_t{1} << 21>;
@@ -184,6 +184,8 @@ struct RestartState {
 
   // From a Handover to the next daemon.
   std::atomic<bool> has_daemon_faulted;
+  // The ReaderBarrier has timed out. Reset once a daemon's watchdog covers the restored nodes.
+  std::atomic<bool> has_unfinished_readers;
   std::atomic<size_t> inherited_request_count;
   std::array<InheritedRequest, size_t{1} << 18> inherited_requests;
   NodeIdSet lost_page_nodes;

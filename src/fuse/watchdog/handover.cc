@@ -79,7 +79,11 @@ bool Handover::prepare_kernel(const JobThread& gate_thread) {
   invalidate_nodes();
   hold_requests_during([this] {
     // The next daemon does not know which readers hold a last page, and may raise the size.
-    ReaderBarrier().wait_for_file_system(resources_.mount->get_device_number());
+    // Nobody renews the sessions meanwhile, so that daemon waits for a reader without CPU time.
+    if (!ReaderBarrier().wait_for_file_system(resources_.mount->get_device_number(),
+                                              resources_.lease_duration / 20)) {
+      restart_.has_unfinished_readers = true;
+    }
     if (resources_.gate != nullptr && (!is_drained_ || restart_.gate_events.has_overflowed)) {
       resources_.gate->deny_received_events(&restart_.gate_events);
     }

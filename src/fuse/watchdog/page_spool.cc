@@ -51,12 +51,24 @@ std::optional<uint64_t> PageSpool::stage_write(std::string_view message) const {
   return offset + record_size;
 }
 
+std::set<NodeId> PageSpool::list_unreleased_nodes() const {
+  std::set<NodeId> node_ids;
+  RecordHeader header{};
+  for (uint64_t offset = state_.begin_offset; offset < state_.end_offset;
+       offset += sizeof(header) + header.size) {
+    read_exactly(file_, &header, sizeof(header), offset);
+    node_ids.insert(header.node_id);
+  }
+  return node_ids;
+}
+
 std::vector<SpooledPages> PageSpool::take_pages() {
+  ++missing_release_count_;
   // Loaded before `end_offset`, which then covers every copy of an ignored request.
   const bool has_all_copies = !state_.is_receiving;
   const uint64_t end_offset = state_.end_offset;
   std::vector<SpooledPages> records;
-  for (uint64_t offset = state_.begin_offset; offset < end_offset;) {
+  for (uint64_t offset = std::exchange(taken_offset_, end_offset); offset < end_offset;) {
     RecordHeader header{};
     read_exactly(file_, &header, sizeof(header), offset);
     if (!ignored_numbers_.contains(header.request_number)) {
@@ -66,13 +78,15 @@ std::vector<SpooledPages> PageSpool::take_pages() {
     }
     offset += sizeof(header) + header.size;
   }
-  if (state_.begin_offset != end_offset) {
-    fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
-              static_cast<off_t>(make_page_range(end_offset, 0).begin));
-    state_.begin_offset = end_offset;
-  }
   if (has_all_copies && !ignored_numbers_.empty()) ignored_numbers_ = {};
   return records;
+}
+
+void PageSpool::release_pages() {
+  if (--missing_release_count_ > 0 || state_.begin_offset == taken_offset_) return;
+  state_.begin_offset = taken_offset_;
+  fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+            static_cast<off_t>(make_page_range(taken_offset_, 0).begin));
 }
 
 }  // namespace capfs::fuse

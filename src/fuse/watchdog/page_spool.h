@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <unordered_set>
 #include <vector>
@@ -45,9 +46,14 @@ class PageSpool {
   std::optional<uint64_t> stage_write(std::string_view message) const;
   // Appends the WRITE of the last call of stage_write().
   void publish_write(uint64_t end_offset) const { state_.end_offset = end_offset; }
+  // For the watchdog of a daemon that has ended. Returns the nodes of the unreleased WRITEs.
+  std::set<NodeId> list_unreleased_nodes() const;
 
-  // For the daemon's event loop. Returns the oldest first.
+  // For the daemon's event loop. Returns each WRITE once, the oldest first.
   std::vector<SpooledPages> take_pages();
+  // Call once after each take_pages(), when a crash would report the loss of those WRITEs. The
+  // pairs of calls may be nested.
+  void release_pages();
   // Call when the kernel has taken the daemon's reply to a resent WRITE. The watchdog may hold
   // another copy of that request, and append it after the daemon has received a newer version.
   void ignore_request(uint64_t request_number) { ignored_numbers_.insert(request_number); }
@@ -59,6 +65,8 @@ class PageSpool {
   SharedState& state_;
   const uint64_t capacity_bytes_;
   const FileDescriptor file_;
+  uint64_t taken_offset_ = 0;
+  size_t missing_release_count_ = 0;
   std::unordered_set<uint64_t> ignored_numbers_;
 };
 

@@ -137,8 +137,8 @@ class WatchdogProcess {
     } while (may_have_resent_requests_);
     std::optional<std::vector<SyncedFile>> synced_files;
     if (is_connected(resources_.device) || has_received_destroy_) {
-      synced_files = list_synced_files();
-      resources_.lock->record_invalidation(*synced_files);
+      record_spooled_nodes();
+      synced_files = resources_.lock->record_invalidation(list_synced_files());
     } else if (resources_.mount->is_superblock_destroyed()) {
       // An abort leaves the pages until the unmount, and discards the dirty ones without a request.
       resources_.lock->record_invalidation();
@@ -155,11 +155,19 @@ class WatchdogProcess {
     dirty_page_limit_.throttle_stores();
     Handover handover(resources_, [this] { return read_message(); }, changed_nodes_);
     if (!handover.prepare_kernel(gate_thread_)) return false;
+    record_spooled_nodes();
     handed_over_files_ = list_synced_files();
     resources_.lock->record_invalidation(*handed_over_files_);
     resources_.restart->has_daemon_faulted = has_daemon_faulted_;
     handover.publish_state();
     return handover.wait_for_successor();
+  }
+
+  // Call when no daemon thread runs. The daemon has recorded the other spooled pages as unsaved.
+  void record_spooled_nodes() {
+    for (const NodeId node_id : resources_.spool->list_unreleased_nodes()) {
+      changed_nodes_.insert_node(node_id);
+    }
   }
 
   // Call when no page and no daemon thread remains.
@@ -263,15 +271,24 @@ class WatchdogProcess {
   }
 
   // A deadline that is renewed in time stays 0.6 leases away, and the shard evicts the session 0.2
-  // leases after it. Thread-safe.
-  bool is_renewal_overdue() const {
+  // leases after it. A shard that had no leader evicts it a lease after any later time. So the
+  // boost then continues in intervals, which leave half of the time to the jobs. Only for
+  // `booster_`.
+  bool needs_boost() {
     const TimePoint now = read_boot_time();
     const Duration lease = resources_.lease_duration;
-    return std::ranges::any_of(
-        std::span(resources_.state->deadlines).first(handled_deadlines_.size()),
-        [&](TimePoint deadline) {
-          return deadline > now - (lease / 5) && deadline < now + (lease / 2);
-        });
+    const bool is_in_boost_interval = now.time_since_epoch() % (lease / 2) < lease / 4;
+    bool is_needed = false;
+    for (size_t index = 0; index < renewed_deadlines_.size(); ++index) {
+      TimePoint& deadline = renewed_deadlines_[index];
+      // The daemon removes the deadline of a lapsed lease.
+      if (const TimePoint value = resources_.state->deadlines[index]; value != TimePoint::max()) {
+        deadline = value;
+      }
+      is_needed |=
+          deadline < now + (lease / 2) && (deadline > now - (lease / 5) || is_in_boost_interval);
+    }
+    return is_needed;
   }
 
   // True while the daemon's own invalidation needs no help, for each shard whose deadline has
@@ -459,9 +476,6 @@ class WatchdogProcess {
         header.opcode == FUSE_GETATTR) {
       return send_discarded_attributes(resources_.device, header);
     }
-    // The kernel holds page WRITEs back during a truncation.
-    if (is_page_write_back(message) || is_truncation(message))
-      changed_nodes_.insert_node(header.nodeid);
     if (header.opcode == FUSE_DESTROY) has_received_destroy_ = true;
     if (is_resent(header)) resources_.state->record_resent_request(header);
     const bool is_dead = wait_for_daemon_death(0s);
@@ -479,6 +493,9 @@ class WatchdogProcess {
 
   // Thread-safe.
   void fail_message(std::string_view message) {
+    // The kernel holds page WRITEs back during a truncation.
+    if (is_page_write_back(message) || is_truncation(message))
+      changed_nodes_.insert_node(get_header(message).nodeid);
     if (is_page_write_back(message)) {
       resources_.state->discarded_nodes.insert_node(get_header(message).nodeid);
     }
@@ -502,6 +519,8 @@ class WatchdogProcess {
   DirtyPageLimit dirty_page_limit_{resources_.mount->get_device_number(),
                                    resources_.lease_duration};
   std::vector<TimePoint> handled_deadlines_;
+  // By shard: the deadline of the last renewal. Owned by the thread of `booster_`.
+  std::vector<TimePoint> renewed_deadlines_ = handled_deadlines_;
   Buffer buffer_ = Buffer::allocate(kMaxMessageBytes);
   TimePoint next_resend_time_;
   bool may_have_resent_requests_ = false;
@@ -517,7 +536,7 @@ class WatchdogProcess {
   // The Handover empties `changed_nodes_`.
   std::optional<std::vector<SyncedFile>> handed_over_files_;
   bool has_daemon_faulted_ = false;
-  // The nodes whose dirty pages this process may ever have received.
+  // The nodes whose dirty pages this process may ever have discarded.
   NodeIdSet changed_nodes_{};
   std::atomic<pid_t> mount_point_thread_id_ = -1;
   RequestRelay relay_{resources_.forwarding_socket, *resources_.spool, get_allocation_timeout(),
@@ -534,7 +553,7 @@ class WatchdogProcess {
   ThreadPool pool_{"capfs-watchdog", kPoolThreadCount};
   PriorityBooster booster_{resources_.daemon_id,
                            std::min(resources_.lease_duration / 40, kMaxSleepDuration),
-                           [this] { return !is_daemon_dead_ && is_renewal_overdue(); }};
+                           [this] { return !is_daemon_dead_ && needs_boost(); }};
 };
 
 // Forks, so that neither the read gate nor the next mount waits for a server.
