@@ -1,13 +1,20 @@
 # KB656: a starved job makes a takeover lose locks and removed open files
 
-**Open.** Found by an independent test, run by a model. A `SCHED_IDLE` job with a descriptor of the mount waits for a core inside any `read`. The takeover blocks for as long, the sessions expire, and the command exits with 0.
+**Found by** an independent test, run by a model. A `SCHED_IDLE` job with a descriptor of the mount waits for a core inside any `read`. The takeover blocked for as long, the sessions expired, and the command exited with 0.
 
-**Cause.** The watchdog runs the reader barrier, without a bound, after the old daemon has stopped renewing and before the new one has opened its sessions.
+**Cause.** The watchdog ran the reader barrier, without a bound, after the old daemon had stopped renewing and before the new one had opened its sessions.
 
-| Option, none built | Assessment |
+| Option | Assessment |
 |---|---|
 | Run the barrier before the drain, and refuse the takeover after a timeout | The job can enter its next `read` before the watchdog's barrier |
 | Renew the old sessions during the handover | They answer no revoke, so any conflicting request still evicts them |
-| Let the successor inherit and renew first, and run the barrier before it serves | Left to try. The old sessions may end only after the invalidation that follows the barrier |
+| Let the successor inherit first, and run the barrier before it serves | Keeps the locks, but the mount still blocks |
+| Always leave the barrier to each file's next extension | One scan of all threads for each open file, after each restart |
+| **End the watchdog's barrier after a twentieth of the lease, and only then leave it to the extensions** | Chosen |
 
-**Test.** `starved_job_makes_takeover_lose_locks.py`, an expected failure.
+The end of the sessions does not depend on the barrier: it protects only against a later increase of `i_size`, which only the new daemon makes. After a timeout, that daemon gives each
+node with a reader the state that a truncation leaves, so it waits for the readers and evicts the pages past the end before an extension, and before it opens the read gate.
+
+**Cost.** The restart state has format 3. After a timeout, the first extension of each open file runs one more barrier.
+
+**Test.** `starved_job_makes_takeover_lose_locks.py`: the takeover took 15.4 s and lost the lock and the removed file. Now it keeps both.

@@ -1,12 +1,12 @@
 # KB762: a crash fails a file that was synced after a lapse
 
-**Open.** Found by an independent test, run by a model. No fix was built.
+**Found by** an independent test, run by a model. The watchdog spooled a page during a lapse that the session survived. The job synced the file, and a later crash still failed its descriptor and `syncfs`. A file that was still mapped gave `EIO`.
 
-**Symptom.** The watchdog spooled a page during a lapse that the session survived. The job synced the file, and a later crash still failed its descriptor and `syncfs`. A file that was still mapped gave `EIO`.
+**Cause.** The watchdog added each node whose page write-back or truncation it received to `changed_nodes_`, and only a handover emptied that set.
 
-**Cause.** The watchdog adds each node whose page write-back it receives to `changed_nodes_`, and only a handover empties that set.
+**Fix.** It adds a node only when it fails such a request, and after the daemon's death those whose pages are still in the spool. The daemon releases spooled pages only after it has recorded the file as unsaved
+and buffered them, which removes the synced mark. So at each instruction one of the two processes knows of the store. A forwarded request is one that the daemon has received, and is resent after a crash.
 
-**Fix left to try.** Omit a page that was spooled, and at the daemon's death add the nodes whose pages are still in the spool.
-The replay must then record the file as unsaved, and remove its synced mark, before it frees those pages. Otherwise a crash in between would lose a store without an error.
+**Not changed.** A node still stays in the set if the watchdog has failed one of its truncations, because the kernel holds page write-backs until that caller has run.
 
-**Test.** `restart_fails_file_synced_after_lapse.py`, an expected failure. It is marked as a race, because a stall can let the pause end the session.
+**Tests.** `restart_fails_file_synced_after_lapse.py` with `CASE=mapped`, `PageSpoolTest.ListsANodeUntilTheOutermostReleaseOfItsPages`, and `restart_hides_loss_of_spooled_page.py` for the loss that must still be reported.
