@@ -101,6 +101,35 @@ TEST_F(LockTableTest, GrantsWaitersInOrderAtUnlockAndEviction) {
   EXPECT_EQ(third.get_status(third_request), 0);
 }
 
+// Each waiter downgrades the byte that the waiter before it needs.
+TEST_F(LockTableTest, OneUnlockGrantsChainOfDowngradesInReverseOrder) {
+  constexpr uint64_t kOwnerCount = 2000;
+  shard.defer_checks();
+  const auto make_owner_lock = [&](uint64_t owner, Lock::Type type, uint64_t length,
+                                   uint64_t wait_id) {
+    Request request = make_lock(type, owner, owner + length, wait_id);
+    request.mutable_lock()->mutable_lock()->set_owner(owner);
+    return request;
+  };
+  for (uint64_t owner = 0; owner <= kOwnerCount; ++owner) {
+    ASSERT_TRUE(is_granted(first, make_owner_lock(owner, Lock::EXCLUSIVE, 1, 0)));
+  }
+  uint64_t sequence = 0;
+  for (uint64_t owner = 0; owner < kOwnerCount; ++owner) {
+    sequence = first.submit(make_owner_lock(owner, Lock::SHARED, 2, 1 + owner));
+  }
+  EXPECT_TRUE(first.receive_events().empty());
+  first.submit(make_owner_lock(kOwnerCount, Lock::NONE, 1, 0));
+  const Events events = first.receive_events();
+  ASSERT_EQ(events.size(), 1 + kOwnerCount);
+  for (uint64_t index = 0; index <= kOwnerCount; ++index) {
+    ASSERT_EQ(events[index].reply().request_sequence(), sequence + 1 - index);
+    ASSERT_EQ(events[index].reply().error_code(), 0);
+    ASSERT_EQ(events[index].reply().owner_has_locks(), index > 0);
+  }
+  EXPECT_EQ(shard.get_state().get_tables().locks.get_held_locks(file_id).size(), kOwnerCount);
+}
+
 TEST_F(LockTableTest, CancelledWaiterIsNeverGranted) {
   ASSERT_TRUE(is_granted(first, make_lock(Lock::EXCLUSIVE)));
   const uint64_t waiting_request = second.submit(make_waiting_lock(Lock::EXCLUSIVE));

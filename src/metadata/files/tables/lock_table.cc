@@ -1,7 +1,9 @@
 #include "metadata/files/tables/lock_table.h"
 
 #include <algorithm>
+#include <tuple>
 
+#include "metadata/files/tables/lock_scanner.h"
 #include "protocol/limits.h"
 #include "protocol/range_set.h"
 
@@ -89,6 +91,59 @@ Record make_held_record(Record record, uint64_t begin, uint64_t end) {
   return record;
 }
 
+// True if `request` replaces `held`, or merges with it.
+bool is_replaced_by(const Record& held, const Record& request) {
+  return has_same_owner(held, request) && held.lock().begin() <= request.lock().end() &&
+         request.lock().begin() <= held.lock().end();
+}
+
+// Returns the locks that the owner of `request` holds instead of those that it has `replaced`.
+std::vector<Record> make_replacements(const std::vector<Record>& replaced, const Record& request) {
+  const Lock& lock = request.lock();
+  std::vector<Record> replacements;
+  uint64_t begin = lock.begin();
+  uint64_t end = lock.end();
+  for (const Record& held : replaced) {
+    const Lock& old_lock = held.lock();
+    if (old_lock.type() == lock.type()) {
+      begin = std::min(begin, old_lock.begin());
+      end = std::max(end, old_lock.end());
+      continue;
+    }
+    if (old_lock.begin() < lock.begin()) {
+      replacements.push_back(make_held_record(held, old_lock.begin(), lock.begin()));
+    }
+    if (old_lock.end() > lock.end()) {
+      replacements.push_back(make_held_record(held, lock.end(), old_lock.end()));
+    }
+  }
+  if (lock.type() != Lock::NONE) replacements.push_back(make_held_record(request, begin, end));
+  return replacements;
+}
+
+using OwnerKey = std::tuple<InodeId, uint64_t, bool>;
+
+OwnerKey make_owner_key(InodeId inode_id, const Lock& lock) {
+  return {inode_id, lock.owner(), lock.is_flock()};
+}
+
+void add_owners(const std::vector<Record>& records, SessionId session_id,
+                std::set<OwnerKey>& owners) {
+  for (const Record& record : records) {
+    if (record.session_id() != session_id) continue;
+    owners.insert(make_owner_key(record.inode_id(), record.lock()));
+  }
+}
+
+// Erases the records whose element in `locks` is removed.
+void erase_removed_records(const std::vector<CompactLock>& locks, std::vector<Record>& records) {
+  size_t retained_count = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (!locks[index].is_removed()) records[retained_count++].Swap(&records[index]);
+  }
+  records.resize(retained_count);
+}
+
 proto::OperationReply& add_reply(const std::vector<Record>& held, const Record& request,
                                  const Result<void>& result, LockTable::Events& events) {
   proto::OperationReply& reply =
@@ -139,16 +194,20 @@ void LockTable::add_record(std::vector<Record>& records, Record record) {
   records.push_back(std::move(record));
 }
 
+void LockTable::uncharge_record(const Record& record) {
+  SessionUsage& usage = usage_.at(record.session_id());
+  if (--usage.record_counts_by_inode.at(record.inode_id()) == 0) {
+    usage.record_counts_by_inode.erase(record.inode_id());
+  }
+  if (--usage.record_count == 0) usage_.erase(record.session_id());
+}
+
 template <typename Predicate>
 std::vector<Record> LockTable::extract_records(std::vector<Record>& records, Predicate matches) {
   std::vector<Record> extracted;
   std::erase_if(records, [&](const Record& record) {
     if (!matches(record)) return false;
-    SessionUsage& usage = usage_.at(record.session_id());
-    if (--usage.record_counts_by_inode.at(record.inode_id()) == 0) {
-      usage.record_counts_by_inode.erase(record.inode_id());
-    }
-    if (--usage.record_count == 0) usage_.erase(record.session_id());
+    uncharge_record(record);
     extracted.push_back(record);
     return true;
   });
@@ -170,12 +229,13 @@ LockTable::Events LockTable::execute(SessionId session_id, uint64_t request_sequ
     add_reply(file.held, request, result, events);
     if (may_unblock) grant_waiters(file, request.lock().begin(), request.lock().end(), events);
   } else if (operation.queries_holder() && operation.wait_id() != 0 &&
-             check_capacity(file, session_id, 1)) {
+             check_capacity(file.count_records(), session_id, 1)) {
     add_record(file.waiting, request);
     query_holder(file.held, file.waiting.back(), events);
   } else if (operation.wait_id() == 0 || operation.is_test() || operation.queries_holder()) {
     add_refusal(file.held, request, events);
-  } else if (const Result<void> capacity = check_capacity(file, session_id, 1); !capacity) {
+  } else if (const Result<void> capacity = check_capacity(file.count_records(), session_id, 1);
+             !capacity) {
     add_reply(file.held, request, capacity, events);
   } else {
     // Otherwise two holders of a shared flock() that both convert it would deadlock.
@@ -191,46 +251,23 @@ LockTable::Events LockTable::execute(SessionId session_id, uint64_t request_sequ
 }
 
 Result<void> LockTable::assign_range(FileLocks& file, const Record& request) {
-  const Lock& lock = request.lock();
-  const auto is_replaced = [&](const Record& held) {
-    return has_same_owner(held, request) && held.lock().begin() <= lock.end() &&
-           lock.begin() <= held.lock().end();
-  };
-  std::vector<Record> replacements;
-  size_t replaced_count = 0;
-  uint64_t begin = lock.begin();
-  uint64_t end = lock.end();
-  for (const Record& held : file.held) {
-    if (!is_replaced(held)) continue;
-    ++replaced_count;
-    const Lock& old_lock = held.lock();
-    if (old_lock.type() == lock.type()) {
-      begin = std::min(begin, old_lock.begin());
-      end = std::max(end, old_lock.end());
-      continue;
-    }
-    if (old_lock.begin() < lock.begin()) {
-      replacements.push_back(make_held_record(held, old_lock.begin(), lock.begin()));
-    }
-    if (old_lock.end() > lock.end()) {
-      replacements.push_back(make_held_record(held, lock.end(), old_lock.end()));
-    }
-  }
-  if (lock.type() != Lock::NONE) replacements.push_back(make_held_record(request, begin, end));
-  if (replacements.size() > replaced_count) {
-    CAPFS_RETURN_IF_ERROR(
-        check_capacity(file, request.session_id(), replacements.size() - replaced_count));
+  const auto is_replaced = [&](const Record& held) { return is_replaced_by(held, request); };
+  std::vector<Record> replaced;
+  std::ranges::copy_if(file.held, std::back_inserter(replaced), is_replaced);
+  std::vector<Record> replacements = make_replacements(replaced, request);
+  if (replacements.size() > replaced.size()) {
+    CAPFS_RETURN_IF_ERROR(check_capacity(file.count_records(), request.session_id(),
+                                         replacements.size() - replaced.size()));
   }
   extract_records(file.held, is_replaced);
   for (Record& record : replacements) add_record(file.held, std::move(record));
   return {};
 }
 
-Result<void> LockTable::check_capacity(const FileLocks& file, SessionId session_id,
+Result<void> LockTable::check_capacity(size_t file_lock_count, SessionId session_id,
                                        size_t added_count) const {
   const auto usage = usage_.find(session_id);
   const size_t session_lock_count = usage == usage_.end() ? 0 : usage->second.record_count;
-  const size_t file_lock_count = file.held.size() + file.waiting.size();
   if (session_lock_count + added_count <= kMaxSessionLocks &&
       file_lock_count + added_count <= kMaxFileLocks) {
     return {};
@@ -240,36 +277,46 @@ Result<void> LockTable::check_capacity(const FileLocks& file, SessionId session_
                     session_lock_count, kMaxSessionLocks, file_lock_count, kMaxFileLocks);
 }
 
+// The removed records stay in `file` until the end, so that the scanner's indices remain valid.
 void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Events& events) {
-  // Many waiters usually wait for one lock, so the last conflict is tested first.
-  const Record* conflict = nullptr;
-  for (size_t index = 0; index < file.waiting.size();) {
-    const Record& candidate = file.waiting[index];
-    if (candidate.lock().end() <= begin || candidate.lock().begin() >= end) {
-      ++index;
-      continue;
-    }
-    if (conflict == nullptr || !is_conflicting(*conflict, candidate)) {
-      conflict = find_conflict(file.held, candidate);
-    }
-    if (conflict != nullptr) {
-      ++index;
-      continue;
-    }
-    const Record waiter = candidate;
-    const bool may_downgrade = !waiter.is_test() && weakens_lock(file.held, waiter);
-    extract_records(file.waiting, [&](const Record& other) {
-      return other.session_id() == waiter.session_id() &&
-             other.request_sequence() == waiter.request_sequence();
-    });
-    const Result<void> result = waiter.is_test() ? Result<void>() : assign_range(file, waiter);
-    add_reply(file.held, waiter, result, events);
-    // A downgrade may unblock an earlier waiter.
-    if (!may_downgrade) continue;
-    index = 0;
-    begin = std::min(begin, waiter.lock().begin());
-    end = std::max(end, waiter.lock().end());
+  if (std::ranges::none_of(file.waiting, [&](const Record& waiter) {
+        return waiter.lock().begin() < end && begin < waiter.lock().end();
+      })) {
+    return;
   }
+  LockScanner scanner(file.held, file.waiting, begin, end);
+  size_t removed_count = 0;
+  while (const std::optional<size_t> waiter_index = scanner.take_unblocked_waiter()) {
+    const Record& waiter = file.waiting[*waiter_index];
+    uncharge_record(waiter);
+    ++removed_count;
+    const LockScanner::OwnerLocks owner_locks = scanner.find_owner_locks();
+    std::vector<Record> replaced;
+    for (const size_t index : owner_locks.replaced_indices) replaced.push_back(file.held[index]);
+    std::vector<Record> replacements = make_replacements(replaced, waiter);
+    Result<void> result;
+    if (!waiter.is_test() && replacements.size() > replaced.size()) {
+      result = check_capacity(file.count_records() - removed_count, waiter.session_id(),
+                              replacements.size() - replaced.size());
+    }
+    const bool is_assigned = !waiter.is_test() && result;
+    add_reply({}, waiter, result, events).set_owner_has_locks(is_assigned || owner_locks.has_locks);
+    if (!is_assigned) continue;
+    for (const size_t index : owner_locks.replaced_indices) {
+      uncharge_record(file.held[index]);
+      scanner.remove_lock(index);
+    }
+    removed_count += replaced.size();
+    for (Record& record : replacements) {
+      scanner.add_lock(record);
+      add_record(file.held, std::move(record));
+    }
+    // A downgrade may unblock an earlier waiter.
+    if (weakens_lock(replaced, waiter)) scanner.restart_scan(waiter.lock());
+  }
+  if (removed_count == 0) return;
+  erase_removed_records(scanner.get_held_locks(), file.held);
+  erase_removed_records(scanner.get_waiting_locks(), file.waiting);
 }
 
 LockTable::Events LockTable::cancel_wait(SessionId session_id,
@@ -322,27 +369,25 @@ LockTable::Events LockTable::remove_session(SessionId session_id) {
 
 Result<LockTable::Events> LockTable::move_locks(SessionId predecessor_id, SessionId successor_id,
                                                 const proto::InheritOperation& operation) {
-  const auto make_matcher = [](SessionId session_id, const Lock& lock_owner) {
-    Record owner;
-    owner.set_session_id(session_id);
-    *owner.mutable_lock() = lock_owner;
-    return std::bind_front(has_same_owner, std::move(owner));
-  };
   const auto count_records = [this](SessionId session_id) {
     const auto usage = usage_.find(session_id);
     return usage == usage_.end() ? 0 : usage->second.record_count;
   };
+  std::set<InodeId> inode_ids;
+  std::set<OwnerKey> predecessor_owners;
+  std::set<OwnerKey> successor_owners;
   std::vector<const proto::InheritOperation::Item*> items;
   for (const proto::InheritOperation::Item& item : operation.items()) {
-    if (!item.has_lock_owner() ||
-        std::ranges::none_of(get_held_locks(item.inode_id()),
-                             make_matcher(predecessor_id, item.lock_owner()))) {
-      continue;
+    const auto file = files_.find(item.inode_id());
+    if (!item.has_lock_owner() || file == files_.end()) continue;
+    if (inode_ids.insert(item.inode_id()).second) {
+      add_owners(file->second.held, predecessor_id, predecessor_owners);
+      add_owners(file->second.held, successor_id, successor_owners);
+      add_owners(file->second.waiting, successor_id, successor_owners);
     }
-    const FileLocks& file = files_.at(item.inode_id());
-    const auto is_successor_record = make_matcher(successor_id, item.lock_owner());
-    if (std::ranges::any_of(file.held, is_successor_record) ||
-        std::ranges::any_of(file.waiting, is_successor_record) ||
+    const OwnerKey owner = make_owner_key(item.inode_id(), item.lock_owner());
+    if (!predecessor_owners.contains(owner)) continue;
+    if (successor_owners.contains(owner) ||
         count_records(predecessor_id) + count_records(successor_id) > kMaxSessionLocks) {
       return make_error(
           ErrorCode::kNoLocks,
@@ -352,15 +397,42 @@ Result<LockTable::Events> LockTable::move_locks(SessionId predecessor_id, Sessio
     items.push_back(&item);
   }
   Events events;
-  for (const proto::InheritOperation::Item* item : items) {
-    std::vector<Record>& held = files_.at(item->inode_id()).held;
-    for (Record& record : extract_records(held, make_matcher(predecessor_id, item->lock_owner()))) {
-      record.set_session_id(successor_id);
-      add_record(held, std::move(record));
-    }
-    finish_change(item->inode_id(), events);
+  for (auto first = items.begin(); first != items.end();) {
+    const InodeId inode_id = (*first)->inode_id();
+    // The queries that are sent again depend on the state after each owner.
+    const bool has_queries =
+        std::ranges::any_of(files_.at(inode_id).waiting,
+                            [](const Record& waiter) { return waiter.queried_session_id() != 0; });
+    const auto last = std::find_if(first + 1, items.end(), [&](const auto* item) {
+      return has_queries || item->inode_id() != inode_id;
+    });
+    move_file_locks(predecessor_id, successor_id, {first, last});
+    finish_change(inode_id, events);
+    first = last;
   }
   return events;
+}
+
+void LockTable::move_file_locks(SessionId predecessor_id, SessionId successor_id,
+                                std::span<const proto::InheritOperation::Item* const> items) {
+  const InodeId inode_id = items.front()->inode_id();
+  std::map<OwnerKey, size_t> ranks;
+  for (const auto* item : items) {
+    ranks.try_emplace(make_owner_key(inode_id, item->lock_owner()), ranks.size());
+  }
+  std::vector<Record>& held = files_.at(inode_id).held;
+  std::vector<Record> moved = extract_records(held, [&](const Record& record) {
+    return record.session_id() == predecessor_id &&
+           ranks.contains(make_owner_key(inode_id, record.lock()));
+  });
+  std::multimap<size_t, Record*> records_by_rank;
+  for (Record& record : moved) {
+    records_by_rank.emplace(ranks.at(make_owner_key(inode_id, record.lock())), &record);
+  }
+  for (const auto& [rank, record] : records_by_rank) {
+    record->set_session_id(successor_id);
+    add_record(held, std::move(*record));
+  }
 }
 
 void LockTable::finish_change(InodeId inode_id, Events& events) {

@@ -56,6 +56,8 @@ class LockTable {
  private:
   using Record = proto::SavedLock;
   struct FileLocks {
+    size_t count_records() const { return held.size() + waiting.size(); }
+
     std::vector<Record> held;
     std::vector<Record> waiting;
   };
@@ -66,13 +68,17 @@ class LockTable {
 
   // Replaces the owner's locks in the range of `request`. Fails, without any effect, with kNoLocks.
   Result<void> assign_range(FileLocks& file, const Record& request);
-  Result<void> check_capacity(const FileLocks& file, SessionId session_id,
+  Result<void> check_capacity(size_t file_lock_count, SessionId session_id,
                               size_t added_count) const;
   void add_record(std::vector<Record>& records, Record record);
+  void uncharge_record(const Record& record);
   template <typename Predicate>
   std::vector<Record> extract_records(std::vector<Record>& records, Predicate matches);
   // Requires that no lock outside [begin, end) was removed or weakened since the last call.
   void grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Events& events);
+  // Moves the held locks of the owners in `items`, which are on one file, in that order.
+  void move_file_locks(SessionId predecessor_id, SessionId successor_id,
+                       std::span<const proto::InheritOperation::Item* const> items);
   // Sends a query for each request whose queried session no longer conflicts, and erases an unused
   // file.
   void finish_change(InodeId inode_id, Events& events);
