@@ -18,6 +18,8 @@ constexpr size_t kMaxConcurrentSegments = 16;
 constexpr uint64_t kMaxUnansweredCommits = 1024;
 // A commit is closed at this size. One more segment still fits in kMaxRequestBytes.
 constexpr size_t kTargetCommitBytes = kMaxRequestBytes * 3 / 4;
+// A shard applies a commit in one step, which takes about 35 us for each segment.
+constexpr size_t kMaxCommitSegments = 1024;
 constexpr size_t kExtentFramingBytes = 4;
 // Readers lag behind the writer by one step, and each step costs a message to each of them.
 constexpr int kElapsedTimePerStepInterval = 16;
@@ -236,8 +238,9 @@ Task<Result<void>> Flusher::commit_step(const Flush* flush, std::span<SegmentCom
   std::span<SegmentCommit> remaining = segments;
   do {
     size_t segment_count = 0;
-    for (size_t byte_count = 0; segment_count < remaining.size() && byte_count < kTargetCommitBytes;
-         ++segment_count) {
+    const size_t max_segment_count = std::min(remaining.size(), kMaxCommitSegments);
+    for (size_t byte_count = 0;
+         segment_count < max_segment_count && byte_count < kTargetCommitBytes; ++segment_count) {
       for (const proto::Extent& extent : remaining[segment_count].extents) {
         byte_count += extent.ByteSizeLong() + kExtentFramingBytes;
       }

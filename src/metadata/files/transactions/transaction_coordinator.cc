@@ -12,12 +12,24 @@ namespace {
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kLockCheckInterval = 250ms;
+// Lengthens the interval, so that a shard checks at most 1,000 locks per second that remain held.
+constexpr Duration kCheckDelayPerLock = 1ms;
+constexpr uint64_t kMaxCallsPerClass = 384;
+static_assert(2 * kMaxCallsPerClass < RpcLimits().max_handler_count);
+// After this many consecutive ancestors, the others are read without an evaluation for each.
+constexpr size_t kMaxEvaluatedAncestorCount = 16;
+constexpr size_t kMaxConcurrentAncestorReads = 128;
 constexpr uint64_t kFailedCallsPerWarning = 500;
 
 proto::ReleaseLockRequest make_release_request(Ticket ticket) {
   proto::ReleaseLockRequest request;
   request.set_ticket(ticket);
   return request;
+}
+
+// Every move of a directory in the cluster waits for the calls of this lock's holder.
+bool is_move_lock(const proto::LockSet& lock_set) {
+  return std::ranges::count(lock_set.inode_ids(), kMoveLockId) != 0;
 }
 
 }  // namespace
@@ -36,9 +48,18 @@ TransactionCoordinator::TransactionCoordinator(ReplicaContext& context, const Fi
 
 template <typename Response, typename Request>
 Task<Response> TransactionCoordinator::call_shard(
-    ShardId shard_id, Request request, Priority priority,
+    ShardId shard_id, Request request, CallClass call_class,
     std::function<Task<Result<Response>>(Request)> serve_locally) {
+  const Priority priority = call_class == CallClass::kUrgent ? Priority::kHigh : Priority::kNormal;
   for (uint64_t failed_call_count = 1;; ++failed_call_count) {
+    Semaphore::Permit permit;
+    if (call_class != CallClass::kUrgent) {
+      Semaphore& slots =
+          call_slots_.try_emplace({shard_id, call_class}, context_.get_loop(), kMaxCallsPerClass)
+              .first->second;
+      permit = co_await slots.acquire();
+      call_class = CallClass::kRepeated;
+    }
     if (shard_id == context_.get_shard_id()) {
       if (Result<Response> response = co_await serve_locally(request)) co_return *response;
     } else {
@@ -53,6 +74,7 @@ Task<Response> TransactionCoordinator::call_shard(
                      shard_id, reply.error().format());
       }
     }
+    permit.reset();
     co_await sleep_for(context_.get_loop(), kRetryDelay);
   }
 }
@@ -78,10 +100,14 @@ Task<> TransactionCoordinator::run_transaction(proto::SavedTransaction transacti
   const Ticket ticket = transaction.ticket();
   if (transaction.has_decision()) co_await finish_transaction(ticket, {});
   std::optional<std::string> previous_reply;
+  std::set<InodeId> distant_ancestor_ids;
   while (table_.find_transaction(ticket) != nullptr) {
-    TransactionPlan plan = co_await read_and_plan(transaction.request(), 0);
+    TransactionPlan plan = co_await read_and_plan(transaction.request(),
+                                                  {.distant_ancestor_ids = &distant_ancestor_ids});
     std::optional<proto::OperationReply> reply = plan.reply;
-    if (!plan.shards.empty()) reply = co_await run_attempt(&transaction, std::move(plan));
+    if (!plan.shards.empty()) {
+      reply = co_await run_attempt(&transaction, std::move(plan), &distant_ancestor_ids);
+    }
     // The reads are not atomic, so a result without a change counts only if the next plan agrees.
     const auto serialized_reply = reply ? std::optional(reply->SerializeAsString()) : std::nullopt;
     if (reply && serialized_reply == previous_reply) co_await finish_transaction(ticket, *reply);
@@ -92,33 +118,83 @@ Task<> TransactionCoordinator::run_transaction(proto::SavedTransaction transacti
 
 template <typename Value>
 Task<Value> TransactionCoordinator::read_and_evaluate(
-    std::function<Value(const RecordSet&)> evaluate, InodeId reserved_inode_id) {
-  RecordSet records(context_.get_config().shard_count, reserved_inode_id);
+    std::function<Value(const RecordSet&)> evaluate, ReadContext reads) {
+  RecordSet records(context_.get_config().shard_count, reads.reserved_inode_id);
+  InodeId last_parent_id = 0;
+  size_t ancestor_count = 0;
   while (true) {
     Value value = evaluate(records);
     const std::optional<RecordSet::MissingRecord> missing = records.take_missing_record();
     if (!missing) co_return value;
-    records.add_record(missing->request,
-                       co_await call_shard<proto::ReadRecordResponse, proto::ReadRecordRequest>(
-                           missing->shard_id, missing->request, Priority::kNormal,
-                           std::bind_front(&TransactionParticipant::read_record, &participant_)));
+    const InodeId inode_id = missing->request.inode_id();
+    ancestor_count = inode_id != 0 && inode_id == last_parent_id ? ancestor_count + 1 : 0;
+    if (ancestor_count >= kMaxEvaluatedAncestorCount) {
+      co_await read_ancestors(&records, inode_id, reads);
+      continue;
+    }
+    co_await read_record(&records, *missing, reads.call_class);
+    if (inode_id == 0) continue;
+    const Result<proto::Attributes> inode = records.get_inode(inode_id);
+    last_parent_id = inode ? inode->parent_id() : 0;
+  }
+}
+
+Task<> TransactionCoordinator::read_record(RecordSet* records, RecordSet::MissingRecord missing,
+                                           CallClass call_class) {
+  records->add_record(missing.request,
+                      co_await call_shard<proto::ReadRecordResponse, proto::ReadRecordRequest>(
+                          missing.shard_id, missing.request, call_class,
+                          std::bind_front(&TransactionParticipant::read_record, &participant_)));
+}
+
+Task<> TransactionCoordinator::read_ancestors(RecordSet* records, InodeId directory_id,
+                                              ReadContext reads) {
+  const auto find_missing_record = [records](InodeId inode_id) {
+    std::ignore = records->get_inode(inode_id);
+    return records->take_missing_record();
+  };
+  // The ancestors rarely change between two evaluations, and the second holds the move lock.
+  std::vector<Task<>> concurrent_reads;
+  for (const InodeId inode_id : *reads.distant_ancestor_ids) {
+    if (const auto missing = find_missing_record(inode_id)) {
+      concurrent_reads.push_back(read_record(records, *missing, reads.call_class));
+    }
+    if (concurrent_reads.size() < kMaxConcurrentAncestorReads) continue;
+    co_await wait_for_all(context_.get_loop(), std::exchange(concurrent_reads, {}));
+    // A read from this shard does not suspend.
+    co_await yield_to_loop(context_.get_loop());
+  }
+  co_await wait_for_all(context_.get_loop(), std::move(concurrent_reads));
+
+  // The root directory is its own parent.
+  for (std::set<InodeId> visited_ids; visited_ids.insert(directory_id).second;) {
+    if (const auto missing = find_missing_record(directory_id)) {
+      co_await read_record(records, *missing, reads.call_class);
+    }
+    if (visited_ids.size() % kMaxConcurrentAncestorReads == 0) {
+      co_await yield_to_loop(context_.get_loop());
+    }
+    const Result<proto::Attributes> directory = records->get_inode(directory_id);
+    if (!directory) break;
+    reads.distant_ancestor_ids->insert(directory_id);
+    directory_id = directory->parent_id();
   }
 }
 
 Task<TransactionPlan> TransactionCoordinator::read_and_plan(proto::SessionRequest request,
-                                                            InodeId reserved_inode_id) {
+                                                            ReadContext reads) {
   return read_and_evaluate<TransactionPlan>(
       [this, request = std::move(request)](const RecordSet& records) {
         return plan_transaction(records, request, context_.get_config().shard_count);
       },
-      reserved_inode_id);
+      reads);
 }
 
 TransactionCoordinator::Attempt TransactionCoordinator::begin_attempt(Ticket transaction_ticket) {
   Attempt attempt{.transaction_ticket = transaction_ticket};
   attempt.id.set_shard_id(context_.get_shard_id());
   attempt.id.set_nonce(context_.get_loop().generate_random());
-  running_attempt_nonces_.insert(attempt.id.nonce());
+  running_attempts_.emplace(attempt.id.nonce(), transaction_ticket);
   return attempt;
 }
 
@@ -133,28 +209,32 @@ Task<> TransactionCoordinator::run_local_change(proto::LockSet lock_set,
   std::ignore =
       co_await context_.run_with_store([&] { *commit.mutable_changes() = make_changes(); });
   co_await release_lock(context_.get_shard_id(), std::move(commit));
-  running_attempt_nonces_.erase(attempt.id.nonce());
+  running_attempts_.erase(attempt.id.nonce());
 }
 
 Task<std::optional<proto::OperationReply>> TransactionCoordinator::run_attempt(
-    const proto::SavedTransaction* transaction, TransactionPlan plan) {
+    const proto::SavedTransaction* transaction, TransactionPlan plan,
+    std::set<InodeId>* distant_ancestor_ids) {
   Attempt attempt = begin_attempt(transaction->ticket());
   // The requester of a TrashOperation does not update its caches, so it keeps no bits.
   const SessionId session_id = transaction->request().has_trash() ? 0 : transaction->session_id();
   std::optional<proto::OperationReply> reply;
   if (co_await acquire_locks(&attempt, &plan, session_id)) {
-    TransactionPlan locked_plan =
-        co_await read_and_plan(transaction->request(), attempt.reserved_inode_id);
+    const bool has_move_lock = is_move_lock(plan.shards.back().lock_set);
+    const ReadContext reads{.call_class = has_move_lock ? CallClass::kUrgent : CallClass::kFirst,
+                            .reserved_inode_id = attempt.reserved_inode_id,
+                            .distant_ancestor_ids = distant_ancestor_ids};
+    TransactionPlan locked_plan = co_await read_and_plan(transaction->request(), reads);
     if (locked_plan.shards.empty()) reply = locked_plan.reply;
     const Semaphore::Permit permit = co_await decision_gate_.acquire();
     if (has_equal_locks(plan, locked_plan) &&
         co_await decide_transaction(&attempt, std::move(locked_plan),
-                                    &transaction->request().remove())) {
+                                    &transaction->request().remove(), reads)) {
       co_await finish_transaction(transaction->ticket(), {});
     }
   }
 
-  running_attempt_nonces_.erase(attempt.id.nonce());
+  running_attempts_.erase(attempt.id.nonce());
   std::vector<Task<>> releases;
   releases.reserve(attempt.locks.size());
   for (const HeldLock& lock : attempt.locks) {
@@ -177,12 +257,16 @@ Task<bool> TransactionCoordinator::acquire_locks(Attempt* attempt, const Transac
       return participant_.acquire_lock(std::move(local), exempt_session_id);
     };
     HeldLock& lock = attempt->locks.emplace_back(shard.shard_id);
+    const std::vector<LockGate::RecordPermit> permits =
+        co_await lock_gate_.acquire_permits(&shard.lock_set);
+    CallClass call_class = is_move_lock(shard.lock_set) ? CallClass::kUrgent : CallClass::kFirst;
     proto::AcquireLockResponse response;
     while (!response.is_granted()) {
       const Ticket ticket = attempt->transaction_ticket;
       if (ticket != 0 && table_.find_transaction(ticket) == nullptr) co_return false;
       response = co_await call_shard<proto::AcquireLockResponse, proto::AcquireLockRequest>(
-          shard.shard_id, request, Priority::kNormal, acquire_locally);
+          shard.shard_id, request, call_class, acquire_locally);
+      if (call_class == CallClass::kFirst) call_class = CallClass::kRepeated;
       lock.ticket = response.ticket();
     }
     if (shard.lock_set.reserves_inode_id()) {
@@ -193,7 +277,8 @@ Task<bool> TransactionCoordinator::acquire_locks(Attempt* attempt, const Transac
 }
 
 Task<bool> TransactionCoordinator::decide_transaction(Attempt* attempt, TransactionPlan plan,
-                                                      const proto::RemoveOperation* remove) {
+                                                      const proto::RemoveOperation* remove,
+                                                      ReadContext reads) {
   // No lock keeps the ancestors of a removal in place. So they are read again once no client can
   // see the entry, and a later move of one is concurrent with the removal.
   const bool checks_ancestors = !remove->required_path().empty();
@@ -233,7 +318,7 @@ Task<bool> TransactionCoordinator::decide_transaction(Attempt* attempt, Transact
   if (checks_ancestors &&
       !co_await read_and_evaluate<Result<void>>(
           [remove](const RecordSet& records) { return check_required_path(records, *remove); },
-          /*reserved_inode_id=*/0)) {
+          reads)) {
     co_return false;
   }
 
@@ -250,7 +335,7 @@ Task<> TransactionCoordinator::freeze_lock(HeldLock lock, bool* is_lost) {
   proto::FreezeLockRequest request;
   request.set_ticket(lock.ticket);
   const auto response = co_await call_shard<proto::LockStateResponse, proto::FreezeLockRequest>(
-      lock.shard_id, request, Priority::kHigh,
+      lock.shard_id, request, CallClass::kUrgent,
       std::bind_front(&TransactionParticipant::freeze_lock, &participant_));
   *is_lost |= response.is_released();
 }
@@ -272,17 +357,20 @@ Task<> TransactionCoordinator::finish_transaction(Ticket ticket, proto::Operatio
 
 Task<> TransactionCoordinator::release_lock(ShardId shard_id, proto::ReleaseLockRequest request) {
   co_await call_shard<proto::LockStateResponse, proto::ReleaseLockRequest>(
-      shard_id, std::move(request), Priority::kHigh,
+      shard_id, std::move(request), CallClass::kUrgent,
       std::bind_front(&TransactionParticipant::release_lock, &participant_));
 }
 
 // ---- Abandoned locks ----
 
 bool TransactionCoordinator::has_attempt_ended(uint64_t nonce) const {
-  return !running_attempt_nonces_.contains(nonce) &&
-         std::ranges::none_of(table_.get_transactions(), [nonce](const auto& entry) {
-           return entry.second.has_decision() && entry.second.decision().nonce() == nonce;
-         });
+  // The attempt of an aborted transaction may still wait in the LockGate.
+  if (const auto attempt = running_attempts_.find(nonce); attempt != running_attempts_.end()) {
+    return attempt->second != 0 && table_.find_transaction(attempt->second) == nullptr;
+  }
+  return std::ranges::none_of(table_.get_transactions(), [nonce](const auto& entry) {
+    return entry.second.has_decision() && entry.second.decision().nonce() == nonce;
+  });
 }
 
 Task<> TransactionCoordinator::check_locks_periodically() {
@@ -299,16 +387,21 @@ Task<> TransactionCoordinator::check_locks_periodically() {
 
 Task<> TransactionCoordinator::check_lock(Ticket ticket, proto::AttemptId attempt_id) {
   // The release is a step of this term, so the local answer needs no confirmed leadership.
-  bool has_ended = has_attempt_ended(attempt_id.nonce());
-  if (attempt_id.shard_id() != context_.get_shard_id()) {
+  const bool is_local = attempt_id.shard_id() == context_.get_shard_id();
+  bool has_ended = is_local && has_attempt_ended(attempt_id.nonce());
+  if (!is_local) {
     proto::CheckAttemptRequest request;
     request.set_nonce(attempt_id.nonce());
     const auto response =
         co_await call_shard<proto::CheckAttemptResponse, proto::CheckAttemptRequest>(
-            attempt_id.shard_id(), request, Priority::kHigh, nullptr);
+            attempt_id.shard_id(), request, CallClass::kUrgent, nullptr);
     has_ended = response.has_ended();
   }
-  if (has_ended) co_await release_lock(context_.get_shard_id(), make_release_request(ticket));
+  if (has_ended) {
+    co_await release_lock(context_.get_shard_id(), make_release_request(ticket));
+  } else {
+    co_await sleep_for(context_.get_loop(), kCheckDelayPerLock * std::ssize(table_.get_locks()));
+  }
   checked_lock_tickets_.erase(ticket);
 }
 

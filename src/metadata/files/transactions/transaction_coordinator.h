@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/files/state_machine/transaction_plan.h"
+#include "metadata/files/transactions/lock_gate.h"
 #include "metadata/files/transactions/transaction_participant.h"
 #include "rpc/leader_client.h"
 
@@ -42,21 +43,35 @@ class TransactionCoordinator {
     InodeId reserved_inode_id = 0;
   };
 
+  // The first two have a limit for each shard, below that of its handlers. So a call does not time
+  // out in the shard's queue, and waiting transactions delay neither new ones nor lock holders.
+  enum class CallClass : uint8_t { kFirst, kRepeated, kUrgent };
+  // The reads of one transaction.
+  struct ReadContext {
+    CallClass call_class = CallClass::kFirst;
+    InodeId reserved_inode_id = 0;
+    // Those that an earlier evaluation has found in a deep tree.
+    std::set<InodeId>* distant_ancestor_ids = nullptr;
+  };
+
   Attempt begin_attempt(Ticket transaction_ticket);
   Task<> start_transactions();
   Task<> run_transaction(proto::SavedTransaction transaction);
   // Repeats `evaluate`, and reads the records that it needs, until none is missing.
   template <typename Value>
-  Task<Value> read_and_evaluate(std::function<Value(const RecordSet&)> evaluate,
-                                InodeId reserved_inode_id);
-  Task<TransactionPlan> read_and_plan(proto::SessionRequest request, InodeId reserved_inode_id);
+  Task<Value> read_and_evaluate(std::function<Value(const RecordSet&)> evaluate, ReadContext reads);
+  Task<> read_record(RecordSet* records, RecordSet::MissingRecord missing, CallClass call_class);
+  // Reads `directory_id` and all its ancestors.
+  Task<> read_ancestors(RecordSet* records, InodeId directory_id, ReadContext reads);
+  Task<TransactionPlan> read_and_plan(proto::SessionRequest request, ReadContext reads);
   // Returns the reply of an operation that fails or changes nothing under the locks.
   Task<std::optional<proto::OperationReply>> run_attempt(const proto::SavedTransaction* transaction,
-                                                         TransactionPlan plan);
+                                                         TransactionPlan plan,
+                                                         std::set<InodeId>* distant_ancestor_ids);
   // Both return false if the transaction was aborted meanwhile.
   Task<bool> acquire_locks(Attempt* attempt, const TransactionPlan* plan, SessionId session_id);
   Task<bool> decide_transaction(Attempt* attempt, TransactionPlan plan,
-                                const proto::RemoveOperation* remove);
+                                const proto::RemoveOperation* remove, ReadContext reads);
   Task<> freeze_lock(HeldLock lock, bool* is_lost);
   // Commits the decision, if there is one, and replies. `reply` is for the other case.
   Task<> finish_transaction(Ticket ticket, proto::OperationReply reply);
@@ -70,7 +85,7 @@ class TransactionCoordinator {
   // Repeats a call until it succeeds. `serve_locally` stands for the call if `shard_id` is this
   // shard.
   template <typename Response, typename Request>
-  Task<Response> call_shard(ShardId shard_id, Request request, Priority priority,
+  Task<Response> call_shard(ShardId shard_id, Request request, CallClass call_class,
                             std::function<Task<Result<Response>>(Request)> serve_locally);
 
   ReplicaContext& context_;
@@ -80,8 +95,11 @@ class TransactionCoordinator {
   TransactionParticipant& participant_;
   Semaphore decision_gate_{context_.get_loop(), kDecisionGateCapacity};
   std::map<ShardId, LeaderClient> shards_;
+  std::map<std::pair<ShardId, CallClass>, Semaphore> call_slots_;
+  LockGate lock_gate_{context_.get_loop()};
   std::set<Ticket> running_transaction_tickets_;
-  std::set<uint64_t> running_attempt_nonces_;
+  // The Attempt::transaction_ticket of each running attempt, by nonce.
+  std::map<uint64_t, Ticket> running_attempts_;
   std::set<Ticket> checked_lock_tickets_;
   TaskScope tasks_;
 };
