@@ -10,6 +10,7 @@
  * Checked: a read returns the last write that returned, or fails; two clients never use conflicting
  * bits; no commit changes a file that another session caches; only the last write that returned is
  * fetched under STAGE. Each WITHOUT_ macro removes one safeguard, and must violate one of these.
+ * With DEFERRED_REVOKES, a waiter's revoke is sent at any later time.
  * Progress and clock drift are not modelled. The file stands for one segment, and the delay of an
  * acknowledgement for the flush of the others.
  */
@@ -101,6 +102,15 @@ inline send_report(report_kind, client) {
       committed_version, is_incomplete
 }
 
+#define needs_revoke(waiter, holder) \
+  (is_conflict(awaited_bits[waiter], held_bits[holder]) && !is_revoking[holder])
+
+inline send_revoke() {
+  is_revoking[holder] = true;
+  retained_bits[holder] = EXCLUSIVE - awaited_bits[waiter];
+  events[holder] ! REVOKE, retained_bits[holder], 0, false
+}
+
 inline serve_waiters() {
   do
   :: awaited_bits[0] + awaited_bits[1] == 0 -> first_waiter = 0; break
@@ -108,14 +118,16 @@ inline serve_waiters() {
      waiter = (awaited_bits[first_waiter] != NONE -> first_waiter : get_peer(first_waiter));
      first_waiter = waiter;
      holder = get_peer(waiter);
+#ifndef DEFERRED_REVOKES
      if
-     :: is_conflict(awaited_bits[waiter], held_bits[holder]) && !is_revoking[holder] ->
-        is_revoking[holder] = true;
-        retained_bits[holder] = EXCLUSIVE - awaited_bits[waiter];
-        events[holder] ! REVOKE, retained_bits[holder], 0, false
+     :: needs_revoke(waiter, holder) -> send_revoke()
      :: else
      fi;
+#endif
      if
+#if defined(DEFERRED_REVOKES) && !defined(WITHOUT_WAIT_FOR_ADMISSION)
+     :: needs_revoke(waiter, holder) -> break
+#endif
 #ifdef WITHOUT_WAIT_FOR_ACKNOWLEDGEMENT
      :: is_revoking[waiter] -> break
 #else
@@ -341,6 +353,20 @@ active [2] proctype run_session() {
   :: d_step { nempty(requests[client]) -> apply_request(); skip }
   od
 }
+
+#ifdef DEFERRED_REVOKES
+active proctype admit_waiters() {
+end:
+  do
+  :: d_step {
+       needs_revoke(first_waiter, get_peer(first_waiter)) ->
+       waiter = first_waiter;
+       holder = get_peer(waiter);
+       send_revoke()
+     }
+  od
+}
+#endif
 
 /* ---- STAGE ---- */
 

@@ -9,6 +9,10 @@ foreach(safeguard WAIT_FOR_ACKNOWLEDGEMENT FLUSH_BEFORE_ACKNOWLEDGEMENT RELEASE_
   capfs_add_model_test(CapabilityModel.FailsWithout_${safeguard} capabilities
                        "pan:1: assertion violated" -DWITHOUT_${safeguard})
 endforeach()
+capfs_add_model_test(CapabilityModel.IsSafeWithDeferredRevokes capabilities "errors: 0"
+                     -DDEFERRED_REVOKES -DMAX_REQUEST_COUNT=2)
+capfs_add_model_test(CapabilityModel.FailsWithout_WAIT_FOR_ADMISSION capabilities
+                     "pan:1: assertion violated" -DDEFERRED_REVOKES -DWITHOUT_WAIT_FOR_ADMISSION)
 capfs_add_model_test(UnloggedGrantModel.IsSafe unlogged_grants "errors: 0")
 foreach(safeguard LEADER_MEMORY INHERITED_SCOPES DECLARATION REQUESTER_AS_HOLDER REVOKE_CHECK
                   SERIAL_CHECK EVENT_CHECK RELEASE_CHECK)

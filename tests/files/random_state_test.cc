@@ -6,6 +6,8 @@
 namespace capfs::files {
 namespace {
 
+constexpr uint64_t kFirstDeferringSeed = 1000;
+
 // A client that follows session.proto, and whose requests and events are delayed.
 struct ModelClient {
   struct CachedInode {
@@ -181,6 +183,11 @@ class RandomStateTest : public testing::TestWithParam<uint64_t> {
 
 // TestShard also checks the invariants, and the equivalence of a reloaded state, at every command.
 TEST_P(RandomStateTest, CachesStayValidAndEveryRequestIsAnswered) {
+  if (GetParam() >= kFirstDeferringSeed) {
+    proto::FileCommand header;
+    header.set_max_outstanding_revokes(1 + (GetParam() % 3));
+    shard.set_command_header(header);
+  }
   std::vector<ModelClient> clients(2 + (GetParam() % 4));
   for (ModelClient& client : clients) client.session = &shard.open_session();
   for (int step = 0; step < 5000; ++step) {
@@ -204,6 +211,8 @@ TEST_P(RandomStateTest, CachesStayValidAndEveryRequestIsAnswered) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomStateTest, testing::Range<uint64_t>(0, 24));
+INSTANTIATE_TEST_SUITE_P(DeferredRevokes, RandomStateTest,
+                         testing::Range(kFirstDeferringSeed, kFirstDeferringSeed + 6));
 
 }  // namespace
 }  // namespace capfs::files

@@ -47,4 +47,6 @@ set_tests_properties(Simulation.ProtectedFiles Simulation.ShardedProtectedFiles 
                      Simulation.LongLackOfSpace PROPERTIES TIMEOUT 900 LABELS simulation)
 add_test(NAME Simulation.Quotas COMMAND capfs_simulate --shards 3 --seeds 400001..400025)
 set_tests_properties(Simulation.Quotas PROPERTIES TIMEOUT 900 LABELS simulation)
+add_test(NAME Simulation.DeferredRevokes COMMAND capfs_simulate --shards 2 --seeds 300001..300025)
+set_tests_properties(Simulation.DeferredRevokes PROPERTIES TIMEOUT 900 LABELS simulation)
 add_subdirectory(tests)

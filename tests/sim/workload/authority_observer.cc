@@ -112,6 +112,7 @@ void AuthorityObserver::observe_command(const CommittedCommand& command) {
   const auto parsed = parse_record<proto::FileCommand>(command.bytes);
   has_other_shards_ = parsed.has_other_shards();
   has_listing_scopes_ = parsed.has_listing_scopes();
+  max_outstanding_revokes_ = parsed.max_outstanding_revokes();
   remaining_work_ = parsed.work_limit();
   for (const proto::FileCommand::Step& step : parsed.steps())
     apply_step(step, command.wall_time_ns);
@@ -207,6 +208,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   if (request.report_no_space().has_suspended_all_bits())
     recorder_.count_probe("revokes widened for lack of space");
   if (!step.log_holders().session_ids().empty()) recorder_.count_probe("unlogged holders logged");
+  if (step.has_admitted_ticket()) recorder_.count_probe("forced admissions");
   if (!request.declared_inode_ids().empty()) recorder_.count_probe("unlogged grants declared");
   if (step.has_decide() &&
       state_.get_tables().transactions.find_transaction(step.decide().ticket()) != nullptr) {
@@ -217,6 +219,7 @@ void AuthorityObserver::apply_step(const proto::FileCommand::Step& step, int64_t
   command.set_has_other_shards(has_other_shards_);
   command.set_has_listing_scopes(has_listing_scopes_);
   command.set_format_version(files::kFormatVersion);
+  command.set_max_outstanding_revokes(max_outstanding_revokes_);
   command.set_work_limit(remaining_work_);
   *command.add_steps() = step;
   const Result<files::CommandEffects> effects =

@@ -67,6 +67,7 @@ class AuthorityObserver final : private KeyValueStore {
   files::FileState state_{*this, shard_id_};
   bool has_other_shards_ = false;
   bool has_listing_scopes_ = false;
+  uint64_t max_outstanding_revokes_ = 0;
   uint64_t remaining_work_ = 0;  // Of the current command.
   std::map<uint64_t, size_t> command_hashes_;
   std::map<InodeId, uint64_t> data_versions_;

@@ -13,14 +13,19 @@ ClusterOptions generate_cluster_options(uint64_t seed) {
   const auto select_duration = [&](std::initializer_list<Duration> values) {
     return select_one(random, values);
   };
+  // With the lowest limit, each command erases one segment or drops one holder.
+  files::FileLimits file_limits =
+      seed % 5 < 2 ? files::FileLimits{.max_command_work = 1} : files::FileLimits();
+  if (seed % 1'000'000 > 300'000 && seed % 1'000'000 <= 400'000) {
+    file_limits.max_outstanding_revokes = 1 + (seed % 3);
+  }
   return {
       .seed = seed,
       .metadata_server_count = select_one<size_t>(random, {3, 3, 5}),
       .data_server_count = random.generate_between(3, 6),
       .client_count = random.generate_between(2, 5),
       .lease_duration = select_duration({1s, 2s, 2s, 4s, 10s}),
-      // With the lowest limit, each command erases one segment or drops one holder.
-      .file_limits = seed % 5 < 2 ? files::FileLimits{.max_command_work = 1} : files::FileLimits(),
+      .file_limits = file_limits,
       .client_options =
           {.memory_cache_bytes = select_bytes({0, 16 * kKiB, 256 * kKiB, 64 * kMiB}),
            .disk_cache_bytes = select_bytes({0, 256 * kKiB, 4 * kMiB, kGiB}),

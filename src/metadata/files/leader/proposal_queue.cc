@@ -37,10 +37,25 @@ constexpr Duration kCongestedCommitDuration = 20ms;
 constexpr size_t kBusySessionCount = 1000;
 constexpr Duration kBusyCommitDuration = 4ms;
 constexpr Duration kMaxCongestionDelay = 50ms;
+// Each forced admission exceeds the limit on outstanding revokes by at most one for each session.
+constexpr Duration kForcedAdmissionInterval = 1s;
+constexpr size_t kLoggedHoldersPerCost = 8;
+constexpr size_t kLocksPerCost = 1024;
 // The fixed part of the cost of ending a session.
 constexpr size_t kSessionCostInHolders = 16;
 // A batch has a quarter of kMaxProposedCost, and its last step may exceed that limit.
 static_assert((kMaxProposedCost / 4 * kBytesPerCost) + (2 * kMaxRequestBytes) <= kMaxCommandBytes);
+
+// Each changed segment is read and written, however few bytes its extents have.
+size_t estimate_segment_cost(const google::protobuf::RepeatedPtrField<proto::Extent>& extents) {
+  size_t segment_count = 0;
+  for (int index = 1; index < extents.size(); ++index) {
+    if (extents[index].offset() / kSegmentSize != extents[index - 1].offset() / kSegmentSize) {
+      ++segment_count;
+    }
+  }
+  return segment_count;
+}
 
 // Keeps the position of an oversized request in its stream, but not its operation.
 proto::FileCommand::Request make_logged_request(SessionId session_id,
@@ -183,6 +198,19 @@ void ProposalQueue::add_transaction_step(const proto::FileCommand::Step& step) {
   add_step(0, command);
 }
 
+void ProposalQueue::admit_stalled_waiter(TimePoint now) {
+  const std::set<Ticket>& tickets = state_.get_tables().waiters.get_deferred_tickets();
+  const Ticket ticket = tickets.empty() ? 0 : *tickets.begin();
+  if (std::exchange(first_deferred_ticket_, ticket) != ticket) {
+    forced_admission_time_ = now + kForcedAdmissionInterval;
+  }
+  if (ticket == 0 || now < forced_admission_time_) return;
+  forced_admission_time_ = now + kForcedAdmissionInterval;
+  proto::FileCommand::Step step;
+  step.set_admitted_ticket(ticket);
+  add_transaction_step(step);
+}
+
 bool ProposalQueue::is_full() const {
   return queued_bytes_ >= kMaxQueuedBytes || steps_.size() >= kMaxQueuedStepCount;
 }
@@ -204,12 +232,17 @@ void ProposalQueue::add_step(SessionId requesting_session_id, const proto::FileC
   const size_t declaration_cost = request.declared_inode_ids_size() / 4;
   const proto::QuotaChange& quota_change = command.steps(0).change_quotas();
   const size_t use_cost = command.steps(0).record_uses().uses_size() / 2;
+  const size_t holder_cost =
+      command.steps(0).log_holders().session_ids_size() / kLoggedHoldersPerCost;
+  const size_t segment_cost = estimate_segment_cost(request.commit().extents());
+  const size_t lock_cost =
+      state_.get_tables().locks.get_held_locks(request.lock().inode_id()).size() / kLocksPerCost;
   size_t quota_cost = quota_change.finished_scans_size();
   for (const auto& group : quota_change.inherit().groups()) quota_cost += group.inode_ids_size();
   steps_.push_back({.requesting_session_id = requesting_session_id,
                     .cost = 1 + (bytes.size() / kBytesPerCost) + (sibling_count / 2) +
                             orphan_count + erasure_cost + copy_cost + (quota_cost / 2) +
-                            declaration_cost + use_cost,
+                            declaration_cost + use_cost + holder_cost + segment_cost + lock_cost,
                     .bytes = std::move(bytes)});
   queued_bytes_ += steps_.back().get_charged_bytes();
   queued_cost_ += steps_.back().cost;
@@ -239,6 +272,7 @@ ProposalQueue::Batch ProposalQueue::build_batch(const LeaseTracker& leases,
   header.set_format_version(kFormatVersion);
   header.set_has_other_shards(config.shard_count > 1);
   header.set_has_listing_scopes(true);
+  header.set_max_outstanding_revokes(state_.get_limits().max_outstanding_revokes);
   for (size_t holder_count = 0; holder_count < state_.get_limits().max_ended_holders_per_command &&
                                 can_propose_end(batch.end_count);) {
     const proto::FileCommand::EndSession& end = ends_[batch.end_count++];

@@ -49,6 +49,9 @@ class ProposalQueue {
   void add_open_session(const SessionIdentity& identity);
   void add_transaction_step(const proto::FileCommand::Step& step);
   bool is_full() const;
+  // Call periodically. Admits the first deferred waiter if it has been the first for a second: the
+  // outstanding revokes may be slow, or depend on it.
+  void admit_stalled_waiter(TimePoint now);
   // Returns how long a step that is queued now waits for its proposal.
   Duration estimate_wait() const {
     return mean_commit_duration_ * queued_cost_ / get_max_proposed_cost();
@@ -130,6 +133,8 @@ class ProposalQueue {
   size_t proposed_end_count_ = 0;
   // Apart from the ends of sessions, one command at a time has FileLimits::max_command_work.
   bool is_full_budget_proposed_ = false;
+  Ticket first_deferred_ticket_ = 0;  // 0 if no waiter is deferred.
+  TimePoint forced_admission_time_;
 };
 
 }  // namespace capfs::files

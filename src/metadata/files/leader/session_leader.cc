@@ -522,6 +522,7 @@ Task<> SessionLeader::run_lease_timer() {
     queue_evictions();
     term_->events.schedule_retries();
     term_->proposals.end_deferral();
+    term_->proposals.admit_stalled_waiter(context_.get_loop().get_time());
     wake_senders();
   }
 }

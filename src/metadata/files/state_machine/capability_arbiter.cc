@@ -14,6 +14,10 @@
 namespace capfs::files {
 namespace {
 
+// A claim with at most this fraction of the limit on outstanding revokes, by default 8 holders, is
+// admitted up to twice the limit. So ordinary sharing does not wait for widely cached files.
+constexpr uint64_t kSmallClaimDivisor = 2048;
+
 template <typename Tickets>
 void insert_all(std::set<Ticket>& target, const Tickets& tickets) {
   target.insert(tickets.begin(), tickets.end());
@@ -71,21 +75,61 @@ bool CapabilityArbiter::can_run(const Waiter& waiter) const {
   });
 }
 
-void CapabilityArbiter::request_claims(const Waiter& waiter) {
+size_t CapabilityArbiter::count_admissible_revokes(Ticket ticket) const {
+  const size_t revoke_count = tables_.capabilities.get_outstanding_revoke_count();
+  const std::set<Ticket>& deferred_tickets = tables_.waiters.get_deferred_tickets();
+  const bool is_next = deferred_tickets.empty() || ticket <= *deferred_tickets.begin();
+  if (max_outstanding_revokes_ == 0 || (is_next && revoke_count < max_outstanding_revokes_)) {
+    return SIZE_MAX;
+  }
+  return revoke_count / 2 < max_outstanding_revokes_ ? max_outstanding_revokes_ / kSmallClaimDivisor
+                                                     : 0;
+}
+
+void CapabilityArbiter::request_claims(const Waiter& waiter, bool forces_admission) {
+  bool is_deferred = false;
   for (const Claim& claim : waiter.claims) {
     if (claim.access == Access::kAttributeQuery) {
       send_attribute_query(claim.inode_id);
     } else if (!tables_.waiters.has_predecessor(claim, waiter.ticket)) {
       const CapabilityBits conflicting_bits = get_conflicting_bits(waiter, claim);
-      for (const SessionId holder_id : tables_.capabilities.find_holders(
-               claim.inode_id, {.any_bits = conflicting_bits,
-                                .excluded_session_id = waiter.session_id,
-                                .excludes_revoked = true})) {
+      const size_t max_count =
+          forces_admission ? SIZE_MAX : count_admissible_revokes(waiter.ticket);
+      const std::vector<SessionId> holder_ids = tables_.capabilities.find_holders(
+          claim.inode_id, {.any_bits = conflicting_bits,
+                           .excluded_session_id = waiter.session_id,
+                           .excludes_revoked = true,
+                           .max_count = max_count == SIZE_MAX ? SIZE_MAX : max_count + 1});
+      if (holder_ids.size() > max_count) {
+        is_deferred = true;
+        continue;
+      }
+      forces_admission &= holder_ids.empty();
+      for (const SessionId holder_id : holder_ids) {
         send_revoke(holder_id, claim.inode_id, conflicting_bits,
                     waiter.request.get_attributes().announced_name());
       }
     }
   }
+  tables_.waiters.set_deferred(waiter.ticket, is_deferred);
+}
+
+// Admitting several waiters at once lets one message carry several revokes to a client.
+void CapabilityArbiter::admit_deferred_waiters() {
+  const std::set<Ticket>& tickets = tables_.waiters.get_deferred_tickets();
+  if (max_outstanding_revokes_ != 0 &&
+      tables_.capabilities.get_outstanding_revoke_count() > max_outstanding_revokes_ / 2) {
+    return;
+  }
+  while (!tickets.empty() && count_admissible_revokes(*tickets.begin()) == SIZE_MAX) {
+    ++effects_.waiter_check_count;
+    request_claims(tables_.waiters.get_waiters().at(*tickets.begin()));
+  }
+}
+
+void CapabilityArbiter::admit_waiter(Ticket ticket) {
+  if (!tables_.waiters.get_deferred_tickets().contains(ticket)) return;
+  request_claims(tables_.waiters.get_waiters().at(ticket), /*forces_admission=*/true);
 }
 
 void CapabilityArbiter::send_revoke(SessionId session_id, InodeId inode_id,

@@ -29,8 +29,12 @@ CapabilityBits select_grantable_bits(const FileTables& tables, SessionId session
 class CapabilityArbiter {
  public:
   CapabilityArbiter(NamespaceStore& store, FileTables& tables, uint32_t format_version,
-                    CommandEffects& effects)
-      : store_(store), tables_(tables), format_version_(format_version), effects_(effects) {}
+                    uint64_t max_outstanding_revokes, CommandEffects& effects)
+      : store_(store),
+        tables_(tables),
+        format_version_(format_version),
+        max_outstanding_revokes_(max_outstanding_revokes),
+        effects_(effects) {}
 
   // Returns true if no claim of `waiter` is blocked.
   bool can_run(const Waiter& waiter) const;
@@ -42,7 +46,14 @@ class CapabilityArbiter {
   // Until the next call, can_run() ignores that holder for that waiter.
   void set_exemption(const Exemption& exemption) { exemption_ = exemption; }
   // Sends the revokes and attribute queries that are missing for the claims without a predecessor.
-  void request_claims(const Waiter& waiter);
+  // Defers the waiter if the revokes of a claim are not admitted. With `forces_admission`, those of
+  // the first such claim are sent in any case.
+  void request_claims(const Waiter& waiter, bool forces_admission = false);
+  // Once half of the limit on outstanding revokes is free, fills it in ticket order. Call after
+  // each step.
+  void admit_deferred_waiters();
+  // For FileCommand::Step::admitted_ticket. Ignores a waiter that is not deferred.
+  void admit_waiter(Ticket ticket);
   Waiter remove_waiter(Ticket ticket);
   // Schedules the waiters with a kAwaitUnlock claim on the inode. Such a claim is never blocked.
   void schedule_unlock_waiters(InodeId inode_id);
@@ -90,6 +101,8 @@ class CapabilityArbiter {
   bool delete_unpinned_orphan(InodeId inode_id);
 
  private:
+  // Returns how many revokes one claim of the waiter with `ticket` may send now, or SIZE_MAX.
+  size_t count_admissible_revokes(Ticket ticket) const;
   void send_revoke(SessionId session_id, InodeId inode_id, CapabilityBits conflicting_bits,
                    const std::string& announced_name);
   void send_attribute_query(InodeId inode_id);
@@ -101,6 +114,7 @@ class CapabilityArbiter {
   NamespaceStore& store_;
   FileTables& tables_;
   const uint32_t format_version_;
+  const uint64_t max_outstanding_revokes_;  // 0 is no limit.
   CommandEffects& effects_;
   Exemption exemption_;
   std::set<Ticket> scheduled_attribute_query_tickets_;

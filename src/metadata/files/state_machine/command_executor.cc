@@ -112,7 +112,9 @@ void CommandExecutor::execute_step(const proto::FileCommand::Step& step) {
   if (tables_.totals.has_other_shards() || has_feature(CommandFeature::kTrash)) {
     execute_transaction_step(step);
   }
+  if (step.has_admitted_ticket()) arbiter_.admit_waiter(step.admitted_ticket());
   run_scheduled_waiters();
+  arbiter_.admit_deferred_waiters();
   tables_.totals.set_garbage_generation(tables_.totals.garbage_generation() +
                                         store_.get_garbage_log().finish_step());
 }

@@ -22,14 +22,15 @@ bool may_have_unlogged_holders(const FileTables& tables, const proto::Attributes
 class CommandExecutor {
  public:
   CommandExecutor(NamespaceStore& store, FileTables& tables, const FileLimits& limits,
-                  const proto::FileTime& time, uint32_t format_version, CommandEffects& effects)
+                  const proto::FileTime& time, const proto::FileCommand& command,
+                  CommandEffects& effects)
       : store_(store),
         tables_(tables),
         limits_(limits),
         time_(time),
-        format_version_(format_version),
+        format_version_(command.format_version()),
         effects_(effects),
-        arbiter_(store, tables, format_version, effects) {}
+        arbiter_(store, tables, format_version_, command.max_outstanding_revokes(), effects) {}
 
   // Ignores a step for an unknown session, and a request that is not the next in sequence.
   void execute_step(const proto::FileCommand::Step& step);

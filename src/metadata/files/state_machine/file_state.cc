@@ -78,7 +78,7 @@ Result<void> FileState::apply(std::string_view command_bytes, int64_t wall_time_
   tables_.totals.set_has_unlogged_grants(command.has_unlogged_grants());
   WorkBudget& budget = namespace_.get_work_budget();
   budget = command.has_work_limit() ? WorkBudget(command.work_limit()) : WorkBudget();
-  CommandExecutor executor(namespace_, tables_, limits_, time, command.format_version(), effects);
+  CommandExecutor executor(namespace_, tables_, limits_, time, command, effects);
   for (const proto::FileCommand::Step& step : command.steps()) {
     if (step.has_administer()) apply_administration(step.administer(), namespace_, tables_);
     if (step.has_change_quotas()) {

@@ -30,6 +30,9 @@ struct FileLimits {
   size_t max_ended_holders_per_command = 4096;
   // The largest WorkBudget that the leader gives to a command or an EraseSegments step. Not 0.
   uint64_t max_command_work = 8192;
+  // The leader's FileCommand::max_outstanding_revokes. It bounds the revokes that one command
+  // sends, and those that a renewal or a new leader examines.
+  uint64_t max_outstanding_revokes = 16384;
 };
 
 // The replicated state that is in memory.

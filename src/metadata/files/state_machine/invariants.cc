@@ -70,6 +70,9 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
     require(capabilities.is_pinned(waiter.claims.front().inode_id), "waits for no creator");
     return;
   }
+  const bool is_deferred = tables.waiters.get_deferred_tickets().contains(waiter.ticket);
+  require(!is_deferred || capabilities.get_outstanding_revoke_count() > 0,
+          "is deferred without an outstanding revoke");
   bool is_blocked = false;
   for (const Claim& claim : waiter.claims) {
     is_blocked |= is_claim_blocked(tables, waiter, claim);
@@ -77,7 +80,7 @@ void check_waiter(const FileTables& tables, const Waiter& waiter, Verdict& verdi
       const auto writer = capabilities.find_holder(
           find_buffering_session(capabilities, claim.inode_id), claim.inode_id);
       require(!writer || writer->attribute_query, "has no outstanding attribute query");
-    } else if (!tables.waiters.has_predecessor(claim, waiter.ticket)) {
+    } else if (!is_deferred && !tables.waiters.has_predecessor(claim, waiter.ticket)) {
       const CapabilityTable::Filter filter{.any_bits = get_conflicting_bits(waiter, claim),
                                            .excluded_session_id = waiter.session_id,
                                            .excludes_revoked = true};

@@ -63,7 +63,9 @@ void CapabilityTable::set_holder(SessionId session_id, InodeId inode_id,
     holders.grants.erase(inode_id);
   }
   const Holder state = holder.value_or(Holder{});
+  outstanding_revoke_count_ -= holders.revokes.size();
   set_value(holders.revokes, inode_id, state.revoke);
+  outstanding_revoke_count_ += holders.revokes.size();
   set_value(holders.attribute_queries, inode_id, state.attribute_query);
   if (!has_bits(state.bits, kWrite)) holders.intents.erase(inode_id);
   if (holders.grants.empty()) holders_by_session_.erase(session_id);
@@ -219,6 +221,7 @@ Result<void> CapabilityTable::load(const proto::SavedFileState& state) {
     }
     SessionHolders& holders = holders_by_session_[session_id].modify();
     CAPFS_RETURN_IF_ERROR(load_session(saved, holders));
+    outstanding_revoke_count_ += holders.revokes.size();
     for (const auto& [inode_id, grant] : holders.grants) {
       const Holder holder{.bits = static_cast<CapabilityBits>(grant.bits),
                           .revoke = find_value(holders.revokes, inode_id)};

@@ -96,6 +96,7 @@ class CapabilityTable {
   std::map<uint64_t, InodeId> list_outstanding_events(SessionId session_id) const;
   size_t count_holders(SessionId session_id) const;
   size_t get_holder_count() const { return reader_index_.size() + writer_index_.size(); }
+  size_t get_outstanding_revoke_count() const { return outstanding_revoke_count_; }
 
   // Takes time in proportion to the sessions, not the holders.
   SectionWriter capture() const;
@@ -142,6 +143,7 @@ class CapabilityTable {
   // Every grant searches for writers. They are few, so their index stays in the CPU cache.
   Index reader_index_;
   Index writer_index_;
+  size_t outstanding_revoke_count_ = 0;
 };
 
 }  // namespace capfs::files

@@ -22,6 +22,7 @@ void WaitQueue::add(Waiter waiter) {
 Waiter WaitQueue::remove(Ticket ticket) {
   Waiter waiter = std::move(waiters_.at(ticket));
   waiters_.erase(ticket);
+  deferred_tickets_.erase(ticket);
   const auto erase_member = [](auto& sets, const auto& key, const auto& member) {
     auto& members = sets[key];
     members.erase(member);
@@ -80,6 +81,14 @@ std::vector<Ticket> WaitQueue::find_leading_readers(InodeId inode_id) const {
   return {readers.begin(), readers.lower_bound(get_first_exclusive_ticket(inode_id))};
 }
 
+void WaitQueue::set_deferred(Ticket ticket, bool is_deferred) {
+  if (is_deferred) {
+    deferred_tickets_.insert(ticket);
+  } else {
+    deferred_tickets_.erase(ticket);
+  }
+}
+
 size_t WaitQueue::count_waiters(SessionId session_id) const {
   const auto entry = tickets_by_session_.find(session_id);
   return entry == tickets_by_session_.end() ? 0 : entry->second.size();
@@ -110,6 +119,7 @@ void WaitQueue::save(proto::SavedFileState& state) const {
     saved.set_ticket(ticket);
     saved.set_session_id(waiter.session_id);
     *saved.mutable_request() = waiter.request;
+    saved.set_is_deferred(deferred_tickets_.contains(ticket));
     for (const Claim& claim : waiter.claims) {
       proto::SavedWaiter::Claim& saved_claim = *saved.add_claims();
       saved_claim.set_inode_id(claim.inode_id);
@@ -139,6 +149,7 @@ Result<void> WaitQueue::load(const proto::SavedFileState& state) {
                         saved.ticket());
     }
     add(std::move(waiter));
+    set_deferred(saved.ticket(), saved.is_deferred());
   }
   return {};
 }

@@ -42,6 +42,11 @@ class WaitQueue {
   // Returns the waiters with a kReadData claim on the inode that have no predecessor.
   std::vector<Ticket> find_leading_readers(InodeId inode_id) const;
 
+  // A deferred waiter conflicts with holders whose revokes have not been admitted yet. The waiter
+  // with `ticket` must be queued, or be added next.
+  void set_deferred(Ticket ticket, bool is_deferred);
+  const std::set<Ticket>& get_deferred_tickets() const { return deferred_tickets_; }
+
   size_t count_waiters(SessionId session_id) const;
   std::vector<Ticket> list_tickets(SessionId session_id) const;
   // Only those whose first claim is on `inode_id`.
@@ -59,6 +64,7 @@ class WaitQueue {
   std::map<Ticket, Waiter> waiters_;
   std::map<std::pair<InodeId, Access>, std::set<Ticket>> tickets_by_claim_;
   std::map<SessionId, std::set<std::pair<InodeId, Ticket>>> tickets_by_session_;
+  std::set<Ticket> deferred_tickets_;
 };
 
 }  // namespace capfs::files
