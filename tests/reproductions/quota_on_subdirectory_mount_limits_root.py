@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB599
 """Promise Q1: `capfs quota set DIR` limits DIR, which may be on a mount.
 
 An administrator mounts /team with --subdirectory, checks that with mountpoint(1), and gives the mount point a quota of 1 MiB.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB599
 """Q1, Q4: `quota set DIR` limits the directory that DIR names for every other program.
 
 `current` is a symbolic link to releases/v2, so `current/../cache` is releases/cache. Correct: the command fails, or

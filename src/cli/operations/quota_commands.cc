@@ -40,6 +40,11 @@ Result<ResolvedDirectory> resolve_directory(AdministratorSession& session,
     return make_error(ErrorCode::kNotDirectory, "\"{}\" is not a directory",
                       escape_bytes(directory.native()));
   }
+  // Below the mount of a subdirectory, `path.path` would look like that of another directory.
+  if (path.base_id != kRootInodeId) {
+    std::error_code error;
+    return ResolvedDirectory{std::filesystem::absolute(directory, error), response.attributes()};
+  }
   return ResolvedDirectory{path.path.empty() ? "/" : path.path, response.attributes()};
 }
 
