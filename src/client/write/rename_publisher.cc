@@ -1,5 +1,7 @@
 #include "client/write/rename_publisher.h"
 
+#include <utility>
+
 #include "protocol/trash.h"
 
 namespace capfs {
@@ -36,6 +38,42 @@ Task<bool> wait_for_last_commit(InodePointer file) {
   // A file without data needs record_sync().
   co_return writes.is_release_sent && !writes.dirty_data.empty();
 }
+
+// Tells by the current ancestors whether an inode is in a removed tree, from which it may return.
+// Answers false if a link or an ancestor is unknown.
+class RemovedTreeFinder {
+ public:
+  RemovedTreeFinder(NamespaceOperations& names, InodeId root_id)
+      : names_(names), root_id_(root_id) {}
+
+  Task<bool> is_inode_removed(InodeId inode_id) {
+    const Result<AttributesResult> current = co_await names_.get_attributes(inode_id);
+    if (!current) co_return false;
+    const proto::Attributes& inode = current->attributes;
+    if (S_ISDIR(inode.mode())) co_return co_await is_directory_removed(inode_id);
+    const auto& links = inode.link_record().links();
+    if (std::cmp_less(links.size(), count_visible_links(inode))) co_return false;
+    for (const proto::LinkRecord::Link& link : links) {
+      if (!co_await is_directory_removed(link.parent_id())) co_return false;
+    }
+    co_return true;
+  }
+
+ private:
+  Task<bool> is_directory_removed(InodeId directory_id) {
+    for (size_t count = 0; count < kMaxAncestorCount; ++count) {
+      if (directory_id == root_id_) break;
+      const Result<AttributesResult> directory = co_await names_.get_attributes(directory_id);
+      if (!directory) break;
+      if (directory->attributes.trashed_link_count() > 0) co_return true;
+      directory_id = directory->attributes.parent_id();
+    }
+    co_return false;
+  }
+
+  NamespaceOperations& names_;
+  const InodeId root_id_;
+};
 
 }  // namespace
 
@@ -173,11 +211,20 @@ Task<Result<bool>> RenamePublisher::confirm_loss(InodeId inode_id) {
 }
 
 Task<Result<bool>> RenamePublisher::has_remaining_loss() {
-  CAPFS_CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_own_loss());
-  if (has_loss) co_return true;
+  RemovedTreeFinder finder(names_, options_.root_inode_id);
+  const std::set<InodeId>& lost_ids = inodes_.get_lost_inode_ids();
+  for (auto next = lost_ids.begin(); next != lost_ids.end();) {
+    const InodeId inode_id = *next;
+    CAPFS_CO_ASSIGN_OR_RETURN(const bool is_lost, co_await confirm_loss(inode_id));
+    if (is_lost && !co_await finder.is_inode_removed(inode_id)) co_return true;
+    next = lost_ids.upper_bound(inode_id);
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(const std::set<InodeId> earlier_ids,
                             co_await sessions_.list_earlier_losses());
-  co_return !earlier_ids.empty();
+  for (const InodeId inode_id : earlier_ids) {
+    if (!co_await finder.is_inode_removed(inode_id)) co_return true;
+  }
+  co_return false;
 }
 
 Task<Result<bool>> RenamePublisher::has_own_loss() {
