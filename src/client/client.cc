@@ -85,7 +85,7 @@ struct Client::Components final : SessionListener {
         mixed(reader, releaser, metrics),
         writer(loop, flusher, uploader, releaser, mixed, dirty_memory, options),
         copier(loop, flusher, metadata, *chunk_io, metrics, options),
-        quotas(loop, flusher, metrics),
+        quotas(loop, inodes, flusher, writer, metrics),
         batcher(loop, inodes, metrics, options),
         filters(loop, inodes, metrics, options),
         names(loop, inodes, metadata, filters, prefetcher, subdirectories, trees, batcher,
@@ -352,9 +352,14 @@ Task<Result<void>> Client::remove(proto::RemoveOperation operation) {
 Task<Result<void>> Client::rename(proto::RenameOperation operation) {
   if (const InodePointer parent = components_->inodes.find_inode(operation.destination_parent_id());
       parent && components_->quotas.may_limit(*parent)) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer source_parent,
-                              components_->inodes.get_inode(operation.source_parent_id()));
-    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_rename(source_parent, parent));
+    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_move(
+        operation.source_parent_id(), operation.source_name(), parent));
+  }
+  if (const InodePointer parent = components_->inodes.find_inode(operation.source_parent_id());
+      operation.mode() == proto::RenameOperation::EXCHANGE && parent &&
+      components_->quotas.may_limit(*parent)) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_move(
+        operation.destination_parent_id(), operation.destination_name(), parent));
   }
   co_return co_await components_->publisher.rename(std::move(operation));
 }
@@ -548,7 +553,8 @@ Task<Result<ReadResult>> Client::read(ReadRequest request) {
 
 Task<Result<WriteResult>> Client::write(WriteRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(auto file, components_->get_writable_file(request.handle));
-  if (components_->quotas.may_limit(*file->inode) && !request.is_page_writeback) {
+  if (components_->quotas.may_limit(*file->inode) && !request.is_page_writeback &&
+      !request.continues_call) {
     CAPFS_CO_RETURN_IF_ERROR(
         co_await components_->quotas.admit_write(file->inode, request.data.size()));
   }
@@ -587,9 +593,9 @@ Task<Result<uint64_t>> Client::copy_range(CopyRequest request) {
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, components_->get_writable_file(request.handle));
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.admit_change(*file->inode));
   if (components_->quotas.may_limit(*file->inode)) {
-    // Callers pass a size far beyond the end of the source.
-    const uint64_t byte_count = std::min(request.size, source->inode->get_size());
-    CAPFS_CO_RETURN_IF_ERROR(co_await components_->quotas.admit_write(file->inode, byte_count));
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        request.size, co_await components_->quotas.admit_copy(source->inode, file->inode,
+                                                              request.offset, request.size));
   }
   const Result<uint64_t> size = co_await components_->copier.copy_range(source, file, request);
   if (size) components_->kernel_cache.invalidate_attributes(file->inode->id);
@@ -813,6 +819,7 @@ void Client::close(FileHandle handle) {
   inode->is_writer_closed = --inode->writable_handle_count == 0;
   if (!inode->is_writer_closed) return;
   components_->writer.handle_last_writer_close(inode);
+  components_->quotas.handle_last_writer_close(inode);
   inode->changed.notify_all();
 }
 

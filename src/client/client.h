@@ -119,6 +119,8 @@ struct WriteRequest {
   bool is_synchronous = false;
   // Clears the set-ID bits that the file has after such an upload, before `data` takes effect.
   bool should_clear_set_id_bits = false;
+  // An earlier part of the same system call has taken effect, so no quota refuses this one.
+  bool continues_call = false;
 };
 
 struct WriteResult {

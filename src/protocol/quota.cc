@@ -1,8 +1,24 @@
 #include "protocol/quota.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/trash.h"
 
 namespace capfs {
+
+bool has_removed_tree_id(const proto::InheritedQuotas& quotas) {
+  return std::ranges::count(quotas.quota_ids(), kRemovedTreeId) > 0;
+}
+
+bool is_unreachable(const proto::Attributes& inode) {
+  if (count_visible_links(inode) == 0 || has_removed_tree_id(inode.inherited_quotas())) return true;
+  const proto::LinkRecord& record = inode.link_record();
+  return std::cmp_greater_equal(record.links_size(), count_visible_links(inode)) &&
+         std::ranges::all_of(record.links(), [&](const proto::LinkRecord::Link& link) {
+           return std::ranges::count(record.last_ancestor_ids(), link.parent_id()) > 0;
+         });
+}
 
 std::vector<QuotaId> list_applicable_quotas(const proto::Attributes& inode) {
   const auto& inherited_ids = inode.inherited_quotas().quota_ids();

@@ -15,6 +15,15 @@ using QuotaId = InodeId;
 
 inline constexpr size_t kMaxQuotaCount = 1024;
 
+// No inode has this ID. The top of a removed tree has it in its InheritedQuotas, and the scan
+// passes it down like a quota without limits.
+inline constexpr QuotaId kRemovedTreeId = UINT64_MAX;
+bool has_removed_tree_id(const proto::InheritedQuotas& quotas);
+
+// True if each link of `inode` is deleted, a trash entry, or in a directory that the scan of a
+// removed tree has reached. False if its LinkRecord lacks one of several links.
+bool is_unreachable(const proto::Attributes& inode);
+
 // Returns the quotas that limit writes to a file, or that the children of a directory count for.
 // The outermost is first.
 std::vector<QuotaId> list_applicable_quotas(const proto::Attributes& inode);

@@ -6,13 +6,15 @@
 #include <algorithm>
 
 #include "protocol/quota.h"
+#include "protocol/trash.h"
 
 namespace capfs {
 
 using Kind = TreeFault::Kind;
 
 void TreeChecker::add_inode(const proto::Attributes& inode) {
-  inodes_[inode.inode_id()] = {inode.mode() & S_IFMT, inode.link_count(), inode.parent_id()};
+  inodes_[inode.inode_id()] = {inode.mode() & S_IFMT, inode.link_count(), inode.parent_id(),
+                               count_visible_links(inode) > 0 && is_unreachable(inode)};
   if (inode.has_inherited_quotas()) inherited_quotas_[inode.inode_id()] = inode.inherited_quotas();
   if (!S_ISDIR(inode.mode())) return;
   if (std::optional<proto::InheritedQuotas> quotas = make_inherited_quotas(inode)) {
@@ -90,10 +92,21 @@ void TreeChecker::find_quota_faults(std::vector<TreeFault>& faults) const {
     if (entry.is_in_trash || (parent != child_quotas_.end() && !parent->second)) continue;
     const auto child = inherited_quotas_.find(inode_id);
     const proto::InheritedQuotas& actual = child == inherited_quotas_.end() ? none : child->second;
-    // A file may have inherited its quotas through another link.
-    if (!S_ISDIR(entry.type) && actual.directory_id() != entry.parent_id) continue;
     const proto::InheritedQuotas expected =
         parent == child_quotas_.end() ? none : parent->second.value_or(none);
+    if (!S_ISDIR(entry.type)) {
+      if (has_removed_tree_id(expected)) continue;
+      if (const auto file = inodes_.find(inode_id);
+          file != inodes_.end() && file->second.is_uncounted) {
+        faults.emplace_back(
+            Kind::kWrongQuotas, inode_id,
+            fmt::format("inode_id={} counts as removed, but has a link in parent_id={}", inode_id,
+                        entry.parent_id));
+        continue;
+      }
+      // A file may have inherited its quotas through another link.
+      if (actual.directory_id() != entry.parent_id) continue;
+    }
     std::vector<QuotaId> expected_ids(expected.quota_ids().begin(), expected.quota_ids().end());
     std::erase(expected_ids, inode_id);
     if (std::ranges::equal(actual.quota_ids(), expected_ids)) continue;

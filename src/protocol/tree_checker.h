@@ -41,6 +41,7 @@ class TreeChecker {
     uint32_t type = 0;
     uint32_t link_count = 0;
     InodeId parent_id = 0;
+    bool is_uncounted = false;  // The marks of a removed tree exclude it from the usage.
   };
   struct Entry {
     InodeId parent_id = 0;

@@ -3,6 +3,8 @@
 #include "metadata/administration/tree_scan.h"
 #include "metadata/backup/backup.h"
 #include "operations/operations_fixture.h"
+#include "protocol/trash.h"
+#include "protocol/tree_checker.h"
 
 namespace capfs::sim {
 namespace {
@@ -86,6 +88,44 @@ class QuotaTest : public OperationsFixture {
     return content;
   }
 
+  // As `capfs remove`.
+  void move_to_trash(const std::string& directory, const std::string& name, bool is_directory) {
+    proto::RemoveOperation removal;
+    removal.set_parent_id(get_inode_id(directory));
+    removal.set_name(name);
+    removal.set_is_directory(is_directory);
+    removal.set_trash_mode(proto::RemoveOperation::ALWAYS);
+    removal.mutable_remover()->set_is_privileged(true);
+    ASSERT_OK(get_writer().run(get_writer().get_client().remove(removal)));
+  }
+  // Restores or expires each trash entry of `directory`.
+  void change_trash(const std::string& directory, proto::TrashOperation::Action action) {
+    Client& client = get_writer().get_client();
+    const InodeId parent_id = get_inode_id(directory);
+    const DirectoryPage trash = get_writer().run(client.read_trash(parent_id, "")).value();
+    for (const proto::DirectoryEntry& entry : trash.entries) {
+      proto::TrashOperation operation;
+      operation.set_action(action);
+      operation.set_parent_id(parent_id);
+      operation.set_name(entry.name());
+      operation.set_restored_name(std::string(get_original_name(entry.name())));
+      operation.mutable_remover()->set_is_privileged(true);
+      ASSERT_OK(get_writer().run(client.change_trash(operation)));
+    }
+  }
+  Usage get_settled_usage(const std::string& path) {
+    get_world().advance_time(5s);
+    check_shards();
+    return get_usage(path);
+  }
+  void add_link(const std::string& source, const std::string& destination) {
+    ASSERT_OK(get_writer().run(link_path(get_writer(), source, destination)));
+  }
+  size_t count_quotas() {
+    return std::ranges::count_if(run(fetch_quota_usage(&*administrator)).value().quotas(),
+                                 [](const proto::QuotaUsage& quota) { return quota.has_limits(); });
+  }
+
   void restart_leader(ShardId shard_id) {
     if (SimulatedHost* leader = cluster->find_leader_host(shard_id)) {
       leader->crash_processes();
@@ -125,6 +165,163 @@ TEST_F(QuotaTest, TrashCountsOnlyAfterItsRestore) {
   }
   EXPECT_EQ(get_usage("/1"), full_usage);
   check_shards();
+}
+
+TEST_F(QuotaTest, LinkedFileCountsWhileOneLinkIsOutsideRemovedTrees) {
+  set_quota("/1", kMiB);
+  add_directory("/1/copy", 2);
+  add_directory("/1/current", 3);
+  save_file(get_writer(), "/1/current/file", "content");
+  add_link("/1/current/file", "/1/copy/first");
+  add_link("/1/current/file", "/1/copy/second");
+  move_to_trash("/1", "copy", /*is_directory=*/true);
+  EXPECT_EQ(get_settled_usage("/1"), Usage(7, 2));
+  move_to_trash("/1/current", "file", /*is_directory=*/false);
+  EXPECT_EQ(get_usage("/1"), Usage(0, 1));
+  change_trash("/1", proto::TrashOperation::RESTORE);
+  EXPECT_EQ(get_settled_usage("/1"), Usage(7, 3));
+  move_to_trash("/1", "copy", /*is_directory=*/true);
+  EXPECT_EQ(get_settled_usage("/1"), Usage(0, 1));
+  change_trash("/1/current", proto::TrashOperation::RESTORE);
+  EXPECT_EQ(get_usage("/1"), Usage(7, 2));
+  change_trash("/1", proto::TrashOperation::EXPIRE);
+  EXPECT_EQ(get_settled_usage("/1"), Usage(7, 2));
+  EXPECT_EQ(check_files().value().faults, std::vector<std::string>());
+}
+
+// The shard of the files receives the scan's message before, during or after the purge.
+TEST_F(QuotaTest, ImmediatePurgeKeepsTheOtherLinksCounted) {
+  set_quota("/1", kMiB);
+  for (int index = 0; index < 20; ++index) {
+    save_file(get_writer(), fmt::format("/1/file-{}", index), "x");
+  }
+  for (ShardId round = 0; round < 12; ++round) {
+    add_directory("/1/copy", round % kShardCount);
+    for (int index = 0; index < 20; ++index) {
+      add_link(fmt::format("/1/file-{}", index), fmt::format("/1/copy/{}", index));
+    }
+    move_to_trash("/1", "copy", /*is_directory=*/true);
+    change_trash("/1", proto::TrashOperation::EXPIRE);
+    ASSERT_EQ(get_settled_usage("/1"), Usage(20, 20)) << "round=" << round;
+  }
+}
+
+TEST_F(QuotaTest, CheckerFindsUncountedFileOutsideTheTrash) {
+  proto::Attributes root;
+  root.set_inode_id(kRootInodeId);
+  root.set_parent_id(kRootInodeId);
+  root.set_mode(S_IFDIR);
+  root.set_link_count(1);
+  proto::Attributes file;
+  file.set_inode_id(2);
+  file.set_mode(S_IFREG);
+  file.set_link_count(1);
+  file.mutable_inherited_quotas()->set_directory_id(3);
+  file.mutable_inherited_quotas()->add_quota_ids(kRemovedTreeId);
+  proto::DirectoryEntry entry;
+  entry.set_inode_id(file.inode_id());
+  entry.set_type(S_IFREG);
+  TreeChecker checker;
+  checker.add_inode(root);
+  checker.add_inode(file);
+  checker.add_entry(kRootInodeId, entry);
+  ASSERT_EQ(checker.find_faults().size(), 1);
+  EXPECT_EQ(checker.find_faults().front().kind, TreeFault::Kind::kWrongQuotas);
+}
+
+TEST_F(QuotaTest, QuotasInRemovedTreeReturnWithIt) {
+  add_directory("/1/job", 2);
+  add_directory("/1/job/build", 3);
+  add_directory("/1/job/build/output", 0);
+  save_file(get_writer(), "/1/job/build/output/file", "content");
+  set_quota("/1/job", kMiB);
+  set_quota("/1/job/build/output", 7);
+  for (const std::string directory : {"/1/job", "/1"}) {
+    move_to_trash(directory, directory == "/1" ? "job" : "build", /*is_directory=*/true);
+    get_world().advance_time(2s);
+    EXPECT_EQ(count_quotas(), directory == "/1" ? 0 : 1);
+    EXPECT_EQ(cluster->sum_metadata_metric("capfs_quota_used_bytes"), 0);
+    change_trash(directory, proto::TrashOperation::RESTORE);
+    EXPECT_EQ(get_settled_usage("/1/job"), Usage(7, 3));
+    EXPECT_EQ(count_quotas(), 2);
+    EXPECT_ERROR(create_file(get_reader(), "/1/job/build/output/new"), ErrorCode::kQuotaExceeded);
+  }
+}
+
+TEST_F(QuotaTest, WritesBeforeTheRemovalNeverCount) {
+  set_quota("/1", kMiB);
+  for (const bool is_closed : {true, false}) {
+    const FileHandle handle = open_file(get_writer(), "/1/scratch", true);
+    write_range(get_writer(), handle, 0, generate_bytes(kMiB));
+    if (is_closed) get_writer().get_client().close(handle);
+    ASSERT_OK(get_writer().run(get_writer().remove_path("/1/scratch")));
+    if (!is_closed) EXPECT_OK(sync_file(get_writer(), handle));
+    get_world().advance_time(300ms);
+    EXPECT_EQ(get_usage("/1"), Usage());
+  }
+  save_file(get_writer(), "/1/result", "content");
+}
+
+TEST_F(QuotaTest, TemporaryFileCountsUntilItsCloseOrTheEndOfItsSession) {
+  set_quota("/1", kMiB);
+  const auto fill_temporary_file = [&](bool uses_trash) {
+    const FileHandle handle = open_file(get_writer(), "/1/temporary", true);
+    if (uses_trash) {
+      move_to_trash("/1", "temporary", /*is_directory=*/false);
+    } else {
+      EXPECT_OK(get_writer().run(get_writer().remove_path("/1/temporary")));
+    }
+    EXPECT_EQ(fill_file(get_writer(), handle).size(), kMiB);
+    EXPECT_EQ(get_usage("/1"), Usage(kMiB, 1));
+    return handle;
+  };
+  // Each create directly follows the close of the previous file.
+  for (const bool uses_trash : {true, false, true}) {
+    get_writer().get_client().close(fill_temporary_file(uses_trash));
+  }
+  // A query of another client leaves the writer without kWrite.
+  const FileHandle handle = open_file(get_writer(), "/1/shared", true);
+  const FileHandle reading_handle = open_file(get_reader(), "/1/shared", false);
+  move_to_trash("/1", "shared", /*is_directory=*/false);
+  fill_file(get_writer(), handle);
+  ASSERT_OK(
+      get_reader().run(get_reader().get_client().read({.handle = reading_handle, .size = 1})));
+  EXPECT_EQ(get_usage("/1"), Usage(kMiB, 1));
+  get_writer().get_client().close(handle);
+
+  fill_temporary_file(/*uses_trash=*/true);
+  const InodeId quota_id = get_inode_id("/1");
+  get_world().get_host("client-0").crash_processes();
+  get_world().advance_time(120s);
+  EXPECT_EQ(
+      find_quota_usage(run(fetch_quota_usage(&*administrator)).value(), quota_id).used_bytes(), 0);
+}
+
+TEST_F(QuotaTest, ClosedFilesCountBeforeTheirCommit) {
+  set_quota("/1", 4 * kMiB);
+  SimulatedClient& writer = get_writer();
+  const std::string content = generate_bytes(kMiB);
+  int file_count = 0;
+  for (; file_count < 20; ++file_count) {
+    const std::string path = fmt::format("/1/part-{}", file_count);
+    if (!create_file(writer, path)) break;
+    const FileHandle handle = open_file(writer, path, true);
+    write_range(writer, handle, 0, content);
+    writer.get_client().close(handle);
+  }
+  EXPECT_EQ(file_count, 4);
+  EXPECT_EQ(get_settled_usage("/1"), Usage(4 * kMiB, 4));
+}
+
+TEST_F(QuotaTest, SuccessiveMovesStopAtTheLimit) {
+  for (int index = 0; index < 3; ++index) {
+    save_file(get_writer(), fmt::format("/2/{}", index), generate_bytes(kMiB));
+  }
+  set_quota("/1", 2 * kMiB);
+  ASSERT_OK(create_file(get_writer(), "/1/empty"));
+  EXPECT_OK(move_entry("/2/0", "/1/0"));
+  EXPECT_OK(move_entry("/2/1", "/1/1"));
+  EXPECT_ERROR(move_entry("/2/2", "/1/2"), ErrorCode::kQuotaExceeded);
 }
 
 TEST_F(QuotaTest, WritesStopAtTheLimitAndRemovalFreesIt) {

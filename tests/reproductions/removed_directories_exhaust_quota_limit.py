@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB606
 # Slow: it sets 1,025 quotas
 """Q9, H20: the quota of a removed directory no longer counts, so a farm may give each job a quota of its own.
 

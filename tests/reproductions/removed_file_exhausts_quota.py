@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB604 (race)
 """Promises Q10 and Q14: a removed file counts nothing, and freed space is usable at once.
 
 A job writes a file that fills the quota, closes it, removes it, and writes one byte to a new file of the empty directory.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB600
 """Q7, Q12, Q21: a file with a link below a quota counts for it after `capfs remove` of a tree with another link.
 
 The trigger is `capfs remove` of a `cp -al` copy in the same quota. WITHOUT_TRIGGER=1 uses `rm -r`.

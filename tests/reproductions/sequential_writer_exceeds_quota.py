@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB601 (race)
 """Q18: a mount that writes one file at a time stops within 256 KiB of the limit, plus the write that crosses it.
 
 One thread writes files of 64 MiB in calls of 128 KiB, and closes each before it creates the next. The trigger is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB607
 # Slow: it makes 65,000 links
 """N9, H19: `link` gives EMLINK only for a file with 65,000 links, and a trashed link is not one of them.
 

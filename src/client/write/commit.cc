@@ -37,6 +37,9 @@ Task<Result<proto::OperationReply>> submit_commit(
   }
   intent.coarsen(kMaxIntentRanges);
   commit.set_inode_id(inode->id);
+  if (inode->attributes.is_written_after_removal() && inode->writable_handle_count > 0) {
+    commit.set_has_writable_handle(true);
+  }
   *commit.mutable_intent() = intent.serialize();
   proto::SessionRequest request;
   *request.mutable_commit() = std::move(commit);

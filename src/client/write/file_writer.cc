@@ -11,6 +11,7 @@
 #include "protocol/extended_attributes.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/quota.h"
 #include "protocol/set_id_bits.h"
 
 namespace capfs {
@@ -305,6 +306,10 @@ void FileWriter::buffer_write(const InodePointer& inode, uint64_t offset, const 
   const uint64_t end = offset + data.size();
   WriteState& writes = inode->writes;
   writes.record_change();
+  // The shard cannot tell whether a write has preceded the removal; see submit_commit().
+  if (has_applicable_quotas(inode->attributes) && is_unreachable(inode->attributes)) {
+    inode->attributes.set_is_written_after_removal(true);
+  }
   if (chunk) {
     writes.dirty_data.write_chunk(offset, std::move(chunk));
   } else {

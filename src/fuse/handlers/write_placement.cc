@@ -79,18 +79,72 @@ bool can_move_append(uint32_t thread_id, const std::optional<WriteCall>& call) {
   return !call->descriptor || can_suspend_caller(thread_id);
 }
 
-Task<Result<PlacedWrite>> write_data(Client* client, WriteRequest write, bool may_continue) {
-  // SizeSynchronizer::prepare_revoke() then keeps the capability for the other requests.
-  write.needs_exclusive_access = may_continue;
-  CAPFS_CO_ASSIGN_OR_RETURN(const WriteResult result, co_await client->write(std::move(write)));
-  co_return PlacedWrite{result, may_continue};
+// Returns the offset at which the running write call has begun, unless it appends or is hidden.
+std::optional<uint64_t> read_call_offset(uint32_t thread_id) {
+  constexpr Duration kSleepTimeout = 10s;
+  const std::optional<SystemCall> call = read_system_call(thread_id, kSleepTimeout);
+  if (!call || (call->number == SYS_pwritev2 && (call->arguments[5] & RWF_APPEND) != 0)) {
+    return std::nullopt;
+  }
+  const bool has_offset =
+      call->number == SYS_pwrite64 || call->number == SYS_pwritev || call->number == SYS_pwritev2;
+  if (has_offset && call->arguments[3] != UINT64_MAX) return call->arguments[3];
+  if (!has_offset && call->number != SYS_write && call->number != SYS_writev) return std::nullopt;
+  return read_descriptor_position(thread_id, static_cast<int>(call->arguments[0]));
 }
 
-// Fails with kBusy unless the offset of `write` is the size of the file.
-Task<Result<PlacedWrite>> write_at_end(Client* client, WriteRequest write, bool may_continue) {
-  write.required_file_size = write.offset;
-  return write_data(client, std::move(write), may_continue);
-}
+// Passes the data of one WRITE request to the client.
+class RequestWriter {
+ public:
+  RequestWriter(const MountContext& context, const Node& node, uint32_t thread_id,
+                const WriteRequest& write)
+      : context_(context),
+        node_id_(node.id),
+        thread_id_(thread_id),
+        has_append_flag_(write.is_append),
+        follows_request_(node.size_state.answered_call &&
+                         node.size_state.answered_call->is_suspended &&
+                         node.size_state.answered_call->thread_id == thread_id &&
+                         node.size_state.answered_call->write_end_offset == write.offset) {}
+
+  Task<Result<PlacedWrite>> write_data(WriteRequest write, bool may_continue) const {
+    // SizeSynchronizer::prepare_revoke() then keeps the capability for the other requests.
+    write.needs_exclusive_access = may_continue;
+    Result<WriteResult> result = co_await context_.client.write(write);
+    if (has_error(result, ErrorCode::kQuotaExceeded) && co_await is_call_continued(write.offset)) {
+      write.continues_call = true;
+      result = co_await context_.client.write(std::move(write));
+    }
+    CAPFS_CO_RETURN_IF_ERROR(result);
+    co_return PlacedWrite{*result, may_continue};
+  }
+
+  // Fails with kBusy unless the offset of `write` is the size of the file.
+  Task<Result<PlacedWrite>> write_at_end(WriteRequest write, bool may_continue) const {
+    write.required_file_size = write.offset;
+    return write_data(std::move(write), may_continue);
+  }
+
+ private:
+  // True only if the request at `offset` is not the first of its call. The kernel updates i_size
+  // and the descriptor's position after the last one.
+  Task<bool> is_call_continued(uint64_t offset) const {
+    if (!follows_request_) co_return false;
+    const Result<KernelAttributes> attributes = co_await context_.kernel.get_attributes(node_id_);
+    if (attributes && attributes->size < offset) co_return true;
+    if (has_append_flag_) co_return false;
+    const std::optional<uint64_t> call_offset =
+        co_await inspect_caller(&context_.kernel, std::bind_front(read_call_offset, thread_id_));
+    co_return call_offset.value_or(offset) < offset;
+  }
+
+  const MountContext& context_;
+  const NodeId node_id_;
+  const uint32_t thread_id_;
+  const bool has_append_flag_;
+  // The node's previous request was from this thread, and has ended at the offset of this one.
+  const bool follows_request_;
+};
 
 }  // namespace
 
@@ -98,6 +152,7 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
                                       uint32_t thread_id, WriteRequest write,
                                       std::optional<TransferContext> transfer,
                                       CallerSuspender suspend_caller) {
+  const RequestWriter writer(*context, *node, thread_id, write);
   const SizeState& state = node->size_state;
   std::optional<uint64_t> continued_offset;
   if (const auto& call = state.answered_call; call && call->is_suspended) {
@@ -105,13 +160,13 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
   }
   const bool may_be_append = state.may_have_loaded(write.offset) || continued_offset;
   if (!may_be_append && !write.is_append) {
-    co_return co_await write_data(&context->client, std::move(write), /*may_continue=*/false);
+    co_return co_await writer.write_data(std::move(write), /*may_continue=*/false);
   }
 
   // At the current end of the file, every kind of write has the same effect.
   const bool may_be_full = write.data.size() >= kMinSplitBytes;
   if (context->client.get_cached_size(node->inode_id, kExclusiveBits) == write.offset) {
-    Result<PlacedWrite> result = co_await write_at_end(&context->client, write, may_be_full);
+    Result<PlacedWrite> result = co_await writer.write_at_end(write, may_be_full);
     if (!has_error(result, ErrorCode::kBusy)) co_return result;
   }
   CAPFS_CO_ASSIGN_OR_RETURN(
@@ -139,14 +194,13 @@ Task<Result<PlacedWrite>> place_write(const MountContext* context, NodePointer n
       should_refuse_untraceable_calls()) {
     // A suspended caller dies with the daemon, so an append at the kernel's size avoids that.
     if (!context->client.is_mixed(node->inode_id)) {
-      Result<PlacedWrite> result = co_await write_at_end(&context->client, write, may_continue);
+      Result<PlacedWrite> result = co_await writer.write_at_end(write, may_continue);
       if (!has_error(result, ErrorCode::kBusy)) co_return result;
     }
     is_offset_fixed = !co_await suspend_caller(*descriptor);
   }
   if (is_offset_fixed) write.required_file_size = write.offset;
-  Result<PlacedWrite> placed =
-      co_await write_data(&context->client, std::move(write), may_continue);
+  Result<PlacedWrite> placed = co_await writer.write_data(std::move(write), may_continue);
   if (is_offset_fixed && has_error(placed, ErrorCode::kBusy)) {
     record_refusal(context->metrics, RefusedCall::kAppend, node->inode_id);
   }

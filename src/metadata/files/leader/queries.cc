@@ -115,6 +115,10 @@ proto::ListRecordsResponse list_records(const FileState& state,
     record.set_parent_id(inode.parent_id());
     *record.mutable_change_time() = inode.change_time();
     if (inode.has_inherited_quotas()) *record.mutable_inherited_quotas() = inode.inherited_quotas();
+    record.set_trashed_link_count(inode.trashed_link_count());
+    if (!inode.link_record().last_ancestor_ids().empty()) {
+      *record.mutable_link_record() = inode.link_record();
+    }
     if (inode.has_directory_quota()) *record.mutable_directory_quota() = inode.directory_quota();
     return response.inodes_size() < kMaxListedRecordCount;
   };

@@ -9,6 +9,7 @@
 #include "protocol/extent_map.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
+#include "protocol/quota.h"
 #include "protocol/write_once.h"
 
 namespace capfs::files {
@@ -246,7 +247,13 @@ Result<proto::Attributes> apply_valid_commit(NamespaceStore& store, proto::Attri
       inode.set_finished_write_count(std::min(inode.finished_write_count() + 1, 2U));
     }
   }
-  if (inode.link_count() == 0 && inode.has_inherited_quotas() && change.added_bytes > 0) {
+  if (!has_feature(format_version, CommandFeature::kRemovedFileQuotas)) {
+    if (inode.link_count() == 0 && inode.has_inherited_quotas() && change.added_bytes > 0) {
+      inode.set_is_written_after_removal(true);
+    }
+  } else if (!commit.has_writable_handle()) {
+    if (commit.releases_write_bits()) inode.clear_is_written_after_removal();
+  } else if (change.added_bytes > 0 && has_applicable_quotas(inode) && is_unreachable(inode)) {
     inode.set_is_written_after_removal(true);
   }
   apply_buffered_attributes(commit, inode);

@@ -50,6 +50,8 @@ enum class CommandFeature : uint8_t {
   kUnfinishedWriteOnceFiles = 7,
   // A file keeps its Attributes::lost_mount_ids in the trash.
   kTrashedLosses = 7,
+  // A removed file, also in the trash, counts for its quotas from a later write until its close.
+  kRemovedFileQuotas = 7,
 };
 
 constexpr bool has_feature(uint32_t format_version, CommandFeature feature) {

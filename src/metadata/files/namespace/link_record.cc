@@ -30,8 +30,8 @@ void add_link(const PlannedEntry& added, LinkRecord& record) {
   LinkRecord::Link& link = *links.Add();
   link.set_parent_id(added.parent_id);
   link.set_name_checksum(compute_crc32c(added.entry.name()));
+  if (record.last_parent_id() != 0) record.clear_last_ancestor_ids();
   record.clear_last_parent_id();
-  record.clear_last_ancestor_ids();
 }
 
 // A collision of checksums can only remove a link that still exists, which refuses more.

@@ -105,7 +105,7 @@ class Planner {
       case Request::kCreate:
         return add_create(request.create(), request.squashes_root());
       case Request::kLink:
-        return add_link(request.link());
+        return add_link(request);
       case Request::kRemove:
         return add_remove(request);
       case Request::kRename:
@@ -281,7 +281,8 @@ class Planner {
     return {};
   }
 
-  Result<void> add_link(const proto::LinkOperation& link) {
+  Result<void> add_link(const proto::SessionRequest& request) {
+    const proto::LinkOperation& link = request.link();
     CAPFS_ASSIGN_OR_RETURN(Attributes inode, store_.get_inode(link.inode_id()));
     CAPFS_ASSIGN_OR_RETURN(const Location location, resolve_entry(link.parent_id(), link.name()));
     CAPFS_RETURN_IF_ERROR(location.require_absent());
@@ -291,7 +292,10 @@ class Planner {
     };
     if (is_directory(inode)) return refuse_link(ErrorCode::kNotPermitted);
     if (count_visible_links(inode) == 0) return refuse_link(ErrorCode::kNotFound);
-    if (inode.link_count() >= kMaxLinkCount) return refuse_link(ErrorCode::kTooManyLinks);
+    // Before format version 7, the limit included the links in the trash.
+    const uint32_t link_count =
+        request.records_links() ? count_visible_links(inode) : inode.link_count();
+    if (link_count >= kMaxLinkCount) return refuse_link(ErrorCode::kTooManyLinks);
     CAPFS_RETURN_IF_ERROR(set_entry(location, &inode));
     inode.set_link_count(inode.link_count() + 1);
     record_linked_parent(link.parent_id(), inode);

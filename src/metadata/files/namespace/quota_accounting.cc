@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/quota.h"
-#include "protocol/trash.h"
 
 namespace capfs::files {
 namespace {
@@ -13,6 +12,7 @@ using UsageList = google::protobuf::RepeatedPtrField<proto::QuotaUsage>;
 // Applies `update` to the element of `quota_id`. The list keeps its order, and no empty element.
 template <typename Update>
 void update_usage(UsageList& quotas, QuotaId quota_id, Update update) {
+  if (quota_id == kRemovedTreeId) return;
   const auto is_earlier = [quota_id](const auto& quota) { return quota.quota_id() < quota_id; };
   const int index = static_cast<int>(
       std::partition_point(quotas.begin(), quotas.end(), is_earlier) - quotas.begin());
@@ -29,7 +29,7 @@ void update_usage(UsageList& quotas, QuotaId quota_id, Update update) {
 
 // The unsigned arithmetic wraps, so a `factor` of -1 subtracts.
 void add_inode(const proto::Attributes& inode, uint64_t factor, proto::NamespaceTotals& totals) {
-  if (count_visible_links(inode) > 0 || inode.is_written_after_removal()) {
+  if (!is_unreachable(inode) || inode.is_written_after_removal()) {
     for (const QuotaId quota_id : inode.inherited_quotas().quota_ids()) {
       update_usage(*totals.mutable_quotas(), quota_id, [&](proto::QuotaUsage& quota) {
         quota.set_used_bytes(quota.used_bytes() + (factor * inode.allocated_bytes()));
@@ -46,8 +46,11 @@ void add_inode(const proto::Attributes& inode, uint64_t factor, proto::Namespace
   }
 }
 
+// A directory that entered the trash before format version 7 lacks kRemovedTreeId, and saved totals
+// have its limits.
 bool has_limits(const proto::Attributes* inode) {
-  return inode != nullptr && inode->directory_quota().has_limits() && inode->link_count() > 0;
+  return inode != nullptr && inode->directory_quota().has_limits() && inode->link_count() > 0 &&
+         !has_removed_tree_id(inode->inherited_quotas());
 }
 
 }  // namespace

@@ -86,6 +86,53 @@ bool may_be_child(const Attributes& inode, InodeId directory_id) {
          std::ranges::count(inode.linked_parent_ids(), directory_id) > 0;
 }
 
+bool has_recorded_link(const Attributes& file, InodeId parent_id) {
+  return std::ranges::count(file.link_record().links(), parent_id,
+                            &proto::LinkRecord::Link::parent_id) > 0;
+}
+
+// Records whether the links of `file` in `parent_id` are in a removed tree; see is_unreachable().
+void record_parent_state(InodeId parent_id, bool is_removed, Attributes& file) {
+  if (count_visible_links(file) == 0 || !file.has_link_record()) return;
+  auto& removed_ids = *file.mutable_link_record()->mutable_last_ancestor_ids();
+  const auto is_outdated = [&](InodeId directory_id) {
+    return directory_id == parent_id || !has_recorded_link(file, directory_id);
+  };
+  removed_ids.erase(std::remove_if(removed_ids.begin(), removed_ids.end(), is_outdated),
+                    removed_ids.end());
+  if (is_removed && has_recorded_link(file, parent_id)) removed_ids.Add(parent_id);
+}
+
+// A purge can erase the link that a scan has listed before the scan's message arrives.
+bool is_only_parent(const Attributes& file, InodeId parent_id) {
+  const proto::LinkRecord& record = file.link_record();
+  return count_visible_links(file) == 1 &&
+         (record.links().empty() ? record.lost_link_count() == 0
+                                 : has_recorded_link(file, parent_id));
+}
+
+// Gives `child` the `quotas` of `parent_id`, which may be null. A removed tree takes no file that
+// may have another link out of its quotas.
+void inherit_from_parent(InodeId parent_id, const proto::InheritedQuotas* quotas,
+                         Attributes& child) {
+  const bool is_removed = quotas != nullptr && has_removed_tree_id(*quotas);
+  if (!S_ISDIR(child.mode())) record_parent_state(parent_id, is_removed, child);
+  if (S_ISDIR(child.mode()) || !is_removed || is_only_parent(child, parent_id)) {
+    set_inherited_quotas(quotas, child);
+  } else if (count_visible_links(child) > 1 && child.has_inherited_quotas()) {
+    auto& quota_ids = *child.mutable_inherited_quotas()->mutable_quota_ids();
+    quota_ids.erase(std::remove(quota_ids.begin(), quota_ids.end(), kRemovedTreeId),
+                    quota_ids.end());
+  }
+}
+
+// Starts the scan that ends the count of the tree, and of the quotas in it.
+void mark_removed_tree(const Attributes& parent, Attributes& directory) {
+  proto::InheritedQuotas quotas = make_inherited_quotas(parent).value_or(proto::InheritedQuotas());
+  if (!has_removed_tree_id(quotas)) quotas.add_quota_ids(kRemovedTreeId);
+  set_inherited_quotas(&quotas, directory);
+}
+
 void inherit_quotas(const proto::InheritQuotasRequest::Group& group, InodeId inode_id,
                     uint32_t format_version, NamespaceStore& store) {
   const proto::InheritedQuotas& quotas = group.quotas();
@@ -93,7 +140,7 @@ void inherit_quotas(const proto::InheritQuotasRequest::Group& group, InodeId ino
   if (!inode || !may_be_child(*inode, quotas.directory_id())) return;
   const proto::InheritedQuotas& current = inode->inherited_quotas();
   if (current.directory_id() != quotas.directory_id() || current.version() < quotas.version()) {
-    set_inherited_quotas(&quotas, *inode);
+    inherit_from_parent(quotas.directory_id(), &quotas, *inode);
   } else if (!S_ISDIR(inode->mode()) || group.trash_retention_seconds() == 0) {
     return;
   }
@@ -117,7 +164,13 @@ Result<void> apply_quota_rules(const NamespaceView& store, const proto::SessionR
     if (child == nullptr || parent == nullptr) continue;
     if (planned.entry.has_trash()) {
       // A file stops counting with its last visible link, and a tree through a scan.
-      if (S_ISDIR(child->mode())) set_inherited_quotas(nullptr, *child);
+      if (!S_ISDIR(child->mode())) continue;
+      if (request.records_links() &&
+          (planned.entry.trash().is_tree() || has_applicable_quotas(*child))) {
+        mark_removed_tree(*parent, *child);
+      } else {
+        set_inherited_quotas(nullptr, *child);
+      }
       continue;
     }
     if (request.has_rename() && plan.moves_directory && !request.reviews_retention()) {
@@ -127,7 +180,7 @@ Result<void> apply_quota_rules(const NamespaceView& store, const proto::SessionR
       CAPFS_RETURN_IF_ERROR(check_linked_file(store, request, *child, *parent));
     }
     const std::optional<proto::InheritedQuotas> quotas = make_inherited_quotas(*parent);
-    set_inherited_quotas(quotas ? &*quotas : nullptr, *child);
+    inherit_from_parent(planned.parent_id, quotas ? &*quotas : nullptr, *child);
   }
   return {};
 }

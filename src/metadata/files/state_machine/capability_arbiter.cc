@@ -336,6 +336,18 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
     }
   }
 
+  // A removed file counts for its quotas only until its last writer has closed it.
+  const CapabilityTable::Filter writers{.any_bits = kWrite | kOpenWriter, .max_count = 1};
+  if ((old_holder.bits & writers.any_bits) != 0 && (remaining.bits & writers.any_bits) == 0 &&
+      has_feature(format_version_, CommandFeature::kRemovedFileQuotas)) {
+    if (Result<proto::Attributes> inode = store_.get_inode(inode_id);
+        inode && inode->is_written_after_removal() &&
+        tables_.capabilities.find_holders(inode_id, writers).empty()) {
+      inode->clear_is_written_after_removal();
+      store_.put_inode(*inode);
+    }
+  }
+
   if (!holder) schedule_close_waiters(inode_id);
   schedule_exclusive_head(inode_id);
   const CapabilityBits lost_bits = old_holder.get_blocking_bits() & ~remaining.get_blocking_bits();

@@ -115,6 +115,7 @@ Result<void> CommandExecutor::execute_copy(const Session& session,
   proto::CommitOperation commit;
   commit.set_inode_id(copy.inode_id());
   *commit.mutable_modification_time() = copy.modification_time();
+  commit.set_has_writable_handle(true);
   // Further steps may follow, so this one must not increase Attributes::finished_write_count.
   *commit.add_intent() = copy.range();
   if (copy.has_source()) {

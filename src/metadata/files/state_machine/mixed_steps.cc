@@ -86,6 +86,8 @@ bool CommandExecutor::execute_mixed_access(const Waiter& waiter, proto::Attribut
     }
     proto::CommitOperation commit = make_inline_commit(store_, inode_id, offset, write.data());
     *commit.mutable_modification_time() = time_;
+    // Only the loss of that bit, or the deletion, ends the count of a removed file.
+    commit.set_has_writable_handle(has_bits(holder.bits, kOpenWriter) || inode.link_count() == 0);
     // Fails if the segment is full. The requester then compacts it under the exclusive bits.
     Result<proto::Attributes> result =
         apply_commit(store_, session.id, session.chunk_watermark, commit, format_version_);
