@@ -15,6 +15,7 @@
 #include "sim/workload/authority_observer.h"
 #include "sim/workload/fault_injector.h"
 #include "sim/workload/quota_administrator.h"
+#include "sim/workload/quota_refusal_checker.h"
 #include "sim/workload/random_options.h"
 #include "sim/workload/random_selection.h"
 #include "sim/workload/reconfigurer.h"
@@ -110,6 +111,9 @@ class Simulation {
     world_.crash_all_processes();
     for (size_t index = 0; index < options_.client_count; ++index) clients_.record_exit(index);
     if (recorder_.get_verdict()) recorder_.report_violation(check_history(recorder_.get_history()));
+    if (recorder_.get_verdict()) {
+      recorder_.report_violation(quota_refusals_.check_refusals(recorder_.get_history()));
+    }
     count_final_probes();
     return {recorder_.get_verdict(), std::move(recorder_.get_probes()), world_.get_trace_hash()};
   }
@@ -124,6 +128,9 @@ class Simulation {
     }
     options.observe_command = [this](ShardId shard_id, const CommittedCommand& command) {
       authorities_.at(shard_id).observe_command(command);
+      quota_refusals_.record_shares(
+          shard_id, world_.get_time(),
+          authorities_.at(shard_id).get_state().get_namespace().get_totals().quotas());
     };
     options.create_kernel_cache = [this](World& world, SimulatedHost& host,
                                          SimulatedProcess& process) {
@@ -413,6 +420,7 @@ class Simulation {
 
   Recorder recorder_;
   std::deque<AuthorityObserver> authorities_;  // By shard.
+  QuotaRefusalChecker quota_refusals_;
   const ClusterOptions options_;
   SimulatedCluster cluster_;
   World& world_;
