@@ -15,6 +15,23 @@ OUTAGE_SECONDS = 8
 FILE_OPTIONS = "--files", "20000", "--max-file-size", "32KiB", "--artifacts", "8", "--max-artifact-size", "32MB", "--seed", "5", "--keep-files"
 
 
+def get_coordinator_address(cluster):
+    return re.search(r'address = "([\d.]+):', cluster.cluster_file.read_text())[1] + ":7400"
+
+
+def start_workers(cluster, client_count):
+    """Their clients join the benchmark that listens on get_coordinator_address()."""
+    for index in range(PROCESS_COUNT):
+        subprocess.Popen([CAPFS, "bench", "worker", "--cluster", cluster.cluster_file, "--coordinator", get_coordinator_address(cluster),
+                          "--clients", str(client_count // PROCESS_COUNT), "--cache-directory", cluster.base_directory / f"worker-{index}",
+                          "--cache-size", "0", "--memory-cache-size", "4MiB", "--read-ahead-size", "1MiB", "--peers", "off"],
+                         stdout=subprocess.DEVNULL, stderr=(cluster.directory / "log" / f"worker-{index}.log").open("w"))
+
+
+def read_metadata_log(cluster):
+    return "".join(path.read_text() for path in (cluster.directory / "log").glob("metadata-*.log"))
+
+
 class Farm:
     def __init__(self, cluster, server_names, core_count):
         """Creates the files, and then gives the servers `server_names` `core_count` cores, which the clients do not use."""
@@ -31,17 +48,13 @@ class Farm:
     def start_load(self, rate, duration_seconds, *options):
         """Returns once every client has started to open files, at `rate` per second in all."""
         cluster = self.cluster
-        address = re.search(r'address = "([\d.]+):', cluster.cluster_file.read_text())[1] + ":7400"
+        address = get_coordinator_address(cluster)
         self.coordinator = subprocess.Popen(
             [*self.command, "--reuse-files", "--json", "--listen", address, "--clients", str(CLIENT_COUNT), "--concurrency", "8",
              "--rate", str(rate), "--create-rate", str(rate // 100), "--read-rate", f"{rate // 100}MB", "--write-rate", "1MB",
              "--duration", f"{duration_seconds}s", *options],
             stdout=self.output_path.open("w"), stderr=self.log_path.open("w"))
-        for index in range(PROCESS_COUNT):
-            subprocess.Popen([CAPFS, "bench", "worker", "--cluster", cluster.cluster_file, "--coordinator", address,
-                              "--clients", str(CLIENT_COUNT // PROCESS_COUNT), "--cache-directory", cluster.base_directory / f"worker-{index}",
-                              "--cache-size", "0", "--memory-cache-size", "4MiB", "--read-ahead-size", "1MiB", "--peers", "off"],
-                             stdout=subprocess.DEVNULL, stderr=(cluster.directory / "log" / f"worker-{index}.log").open("w"))
+        start_workers(cluster, CLIENT_COUNT)
         require_condition(wait_until(lambda: "Running the load" in self.log_path.read_text(), 120),
                           f"the load did not start: {self.log_path.read_text()[-300:]}")
 
@@ -69,7 +82,7 @@ class Farm:
         return time.monotonic() - start_time
 
     def read_metadata_log(self):
-        return "".join(path.read_text() for path in (self.cluster.directory / "log").glob("metadata-*.log"))
+        return read_metadata_log(self.cluster)
 
 
 def get_longest_call_seconds(report):
