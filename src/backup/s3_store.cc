@@ -118,28 +118,29 @@ class S3Store final : public ObjectStore {
   Result<std::vector<std::string>> list_objects(const std::string& directory) override {
     const std::string prefix = prefix_ + (directory.empty() ? "" : directory + "/");
     std::vector<std::string> names;
-    for (std::string token;;) {
+    // A continuation token can have a `+`, which libcurl 8.14 to 8.18 sign wrongly in a query.
+    for (std::string last_key;;) {
       // libcurl before 8.3 signs the parameters in the given order, which must be the sorted one.
       const std::string query =
-          fmt::format("{}delimiter=%2F&list-type=2&prefix={}",
-                      token.empty() ? "" : "continuation-token=" + encode_component(token) + "&",
-                      encode_component(prefix));
+          fmt::format("delimiter=%2F&list-type=2&prefix={}{}", encode_component(prefix),
+                      last_key.empty() ? "" : "&start-after=" + encode_component(last_key));
       CAPFS_ASSIGN_OR_RETURN(const auto response,
                              execute_request({"GET", "/" + bucket_ + "?" + query}));
       const XmlTree tree = parse_xml(response.body);
       const auto listing = tree.get_child_optional("ListBucketResult");
-      const std::string previous_token =
-          std::exchange(token, tree.get("ListBucketResult.NextContinuationToken", ""));
+      const std::string previous_key = last_key;
+      for (const auto& [tag, element] : listing.value_or(tree)) {
+        if (tag != "Contents" && tag != "CommonPrefixes") continue;
+        const std::string key = element.get(tag == "Contents" ? "Key" : "Prefix", "");
+        last_key = std::max(last_key, key);
+        if (tag == "Contents" && key.size() > prefix.size() && key > previous_key)
+          names.push_back(key.substr(prefix.size()));
+      }
       const bool is_truncated = tree.get("ListBucketResult.IsTruncated", "") == "true";
-      if (!listing || (is_truncated && (token.empty() || token == previous_token))) {
+      if (!listing || (is_truncated && last_key == previous_key)) {
         return make_error(ErrorCode::kIoError,
                           "endpoint={} returned an invalid listing of bucket={}",
                           escape_bytes(options_.endpoint), bucket_);
-      }
-      for (const auto& [tag, element] : *listing) {
-        const std::string key = element.get("Key", "");
-        if (tag == "Contents" && key.size() > prefix.size())
-          names.push_back(key.substr(prefix.size()));
       }
       if (!is_truncated) break;
     }
@@ -222,8 +223,10 @@ class S3Store final : public ObjectStore {
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
-    if (!options_.ca_file.empty())
+    if (!options_.ca_file.empty()) {
       curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
+      curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    }
     if (request.method == "PUT") {
       curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
                        static_cast<curl_off_t>(request.body.size()));
@@ -268,6 +271,11 @@ Result<std::shared_ptr<ObjectStore>> create_s3_store(std::string_view target, S3
       std::ranges::any_of(components, is_relative)) {
     return make_error(ErrorCode::kInvalidArgument, "target=\"{}\" is not s3://BUCKET/PREFIX",
                       escape_bytes(target));
+  }
+  if (options.endpoint.find('@') != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the endpoint must not have a user or a password; set AWS_ACCESS_KEY_ID and "
+                      "AWS_SECRET_ACCESS_KEY");
   }
   if (!options.endpoint.starts_with("https://") && !options.endpoint.starts_with("http://")) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -21,7 +21,8 @@ struct S3Options {
 // AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN and AWS_CA_BUNDLE.
 S3Options read_s3_environment();
 
-// `target` is "s3://BUCKET[/PREFIX]". The store sends path-style requests, to the endpoint only.
+// `target` is "s3://BUCKET[/PREFIX]". The store sends path-style requests to the endpoint, through
+// the proxy that the environment names for libcurl, if any.
 Result<std::shared_ptr<ObjectStore>> create_s3_store(std::string_view target, S3Options options);
 
 }  // namespace capfs
