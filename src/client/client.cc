@@ -84,7 +84,7 @@ struct Client::Components final : SessionListener {
         releaser(loop, inodes, flusher, uploader, kernel_cache, metrics, options),
         mixed(reader, releaser, metrics),
         writer(loop, flusher, uploader, releaser, mixed, dirty_memory, options),
-        copier(loop, flusher, metadata, *chunk_io, metrics, options),
+        copier(loop, flusher, announcer, metadata, *chunk_io, metrics, options),
         quotas(loop, inodes, flusher, writer, metrics),
         batcher(loop, inodes, metrics, options),
         filters(loop, inodes, metrics, options),

@@ -163,6 +163,35 @@ TEST_F(SubscriptionTest, ShardRefusesMalformedAndForeignAnnouncements) {
                ErrorCode::kInvalidArgument);
 }
 
+TEST_F(SubscriptionTest, FetchesAFileThatAnotherClientHasRenamed) {
+  handle = open_file(get_writer(), "/1/file.tmp", true);
+  ASSERT_OK(get_reader().run(get_reader().rename_path("/1/file.tmp", "/1/file")));
+  EXPECT_EQ(count_cached_bytes(write_bytes(0, kFileSize)), kFileSize);
+}
+
+TEST_F(SubscriptionTest, FetchesACopiedFile) {
+  const std::string content = start_file("/2/file");
+  CopyRequest request{.source_handle = handle, .size = kFileSize};
+  request.handle = open_file(get_writer(), "/1/file", true);
+  ASSERT_EQ(get_writer().run(get_writer().get_client().copy_range(request)).value(), kFileSize);
+  get_writer().get_client().close(request.handle);
+  get_world().advance_time(2s);
+  expect_read_without_download(content);
+}
+
+TEST_F(SubscriptionTest, ChunksOfEqualFilesAreDroppedWithTheLastOfThem) {
+  const std::string content = start_file();
+  const FileHandle first_handle = std::exchange(handle, open_file(get_writer(), "/1/equal", true));
+  write_range(get_writer(), handle, 0, content);
+  get_world().advance_time(1s);
+  const FileHandle second_handle = std::exchange(handle, first_handle);
+  write_bytes(0, kFileSize);
+  EXPECT_EQ(count_cached_bytes(content), kFileSize);
+  handle = second_handle;
+  write_bytes(0, kFileSize);
+  EXPECT_EQ(count_cached_bytes(content), 0);
+}
+
 TEST_F(SubscriptionTest, OverwrittenChunksAreDropped) {
   const std::string old_content = start_file();
   const std::string content = write_bytes(0, kFileSize);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB640
 # Variant: DUPLICATE=1
 """U3: `capfs warm --follow` fetches each file while another mount writes it, and a later reader finds it in the cache.
 

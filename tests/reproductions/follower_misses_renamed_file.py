@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB661
 # Variant: CASE=remote
 """Promise U3: `capfs warm --follow` fetches each file below its path while another mount writes it, under any name.
 

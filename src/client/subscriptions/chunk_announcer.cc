@@ -67,7 +67,7 @@ void ChunkAnnouncer::WrittenFile::queue_all_segments() {
 }
 
 void ChunkAnnouncer::record_segment(const CachedInode& inode, uint64_t segment_index) {
-  if (!notice_counts_.contains(get_shard_id(inode.id))) return;
+  if (!has_subscribers(get_shard_id(inode.id))) return;
   const InodePointer pointer = inodes_.find_inode(inode.id);
   if (pointer) get_file(pointer).queue_segment(segment_index);
 }

@@ -17,7 +17,8 @@ class ChunkAnnouncer {
   ChunkAnnouncer(EventLoop& loop, RpcEndpoint& endpoint, InodeTable& inodes,
                  ChunkUploader& uploader);
 
-  // Call when a chunk has been added to the buffered writes of a segment.
+  bool has_subscribers(ShardId shard_id) const { return notice_counts_.contains(shard_id); }
+  // Call when a chunk has been added to the buffered writes or the loaded extents of a segment.
   void record_segment(const CachedInode& inode, uint64_t segment_index);
 
  private:

@@ -142,7 +142,10 @@ void FileFollower::drop_chunks(FollowedFile& file, uint64_t begin_index, uint64_
       ++next;
       continue;
     }
-    erase_from_cache(file.inode->id, key);
+    if (!chunk.reservation->is_read && chunk.reservation.use_count() == 1) {
+      reservations_.erase(key.second);
+      erase_from_cache(file.inode->id, key);
+    }
     // fetch_segment() erases a chunk that arrives later, but it does not see a relayed fetch.
     if (chunk.is_requested_by_peer && file.pending_indices.contains(key.first))
       ++file.inode->fill_generation;
@@ -153,7 +156,8 @@ void FileFollower::drop_chunks(FollowedFile& file, uint64_t begin_index, uint64_
 
 void FileFollower::erase_from_cache(InodeId inode_id, const ChunkKey& key) {
   const InodePointer inode = inodes_.find_inode(inode_id);
-  if (inode && contains_chunk(inode->reads.extents, key)) return;
+  if (reservations_.contains(key.second) || (inode && contains_chunk(inode->reads.extents, key)))
+    return;
   dropped_chunk_count_.Increment();
   if (const Result<Digest> digest = parse_digest(key.second)) cache_.erase_chunk(*digest);
 }
@@ -168,8 +172,15 @@ void FileFollower::record_read(const CachedInode& inode, uint64_t offset, uint32
                               file->pending_indices.lower_bound(end_index));
   for (auto next = file->unread_chunks.lower_bound({begin_index, ""});
        next != file->unread_chunks.end() && next->first.first < end_index;) {
-    next = contains_chunk(inode.reads.extents, next->first) ? file->unread_chunks.erase(next)
-                                                            : std::next(next);
+    if (!contains_chunk(inode.reads.extents, next->first)) {
+      ++next;
+      continue;
+    }
+    if (Reservation& reservation = *next->second.reservation; !reservation.is_read) {
+      reservations_.erase(next->first.second);
+      reservation = {.is_read = true};
+    }
+    next = file->unread_chunks.erase(next);
   }
   space_released_.notify_all();
 }
@@ -191,13 +202,19 @@ bool FileFollower::evict_idle_file() {
 bool FileFollower::reserve_space(FollowedFile& file, const proto::Extent& extent) {
   const std::pair key(extent.offset() / kSegmentSize, extent.chunk().digest());
   if (file.unread_chunks.contains(key)) return true;
-  const uint32_t size = extent.chunk().size();
-  Semaphore::Permit space = unread_bytes_.try_acquire(size);
-  while (!space && evict_idle_file()) space = unread_bytes_.try_acquire(size);
-  if (!space) return false;
-  requested_byte_count_.Increment(size);
-  file.unread_chunks.try_emplace(key, std::move(space), mark_as_unread(cache_, extent),
-                                 file.is_finished);
+  const auto entry = reservations_.find(key.second);
+  std::shared_ptr<Reservation> reservation =
+      entry == reservations_.end() ? nullptr : entry->second.lock();
+  if (!reservation) {
+    const uint32_t size = extent.chunk().size();
+    Semaphore::Permit space = unread_bytes_.try_acquire(size);
+    while (!space && evict_idle_file()) space = unread_bytes_.try_acquire(size);
+    if (!space) return false;
+    requested_byte_count_.Increment(size);
+    reservation = std::make_shared<Reservation>(std::move(space), mark_as_unread(cache_, extent));
+    reservations_[key.second] = reservation;
+  }
+  file.unread_chunks.try_emplace(key, std::move(reservation), file.is_finished);
   return true;
 }
 
@@ -218,6 +235,10 @@ Task<> FileFollower::run_fetch_loop(FilePointer file) {
     if (file->pending_indices.empty()) break;
     const uint64_t index = *file->pending_indices.begin();
     std::vector<proto::Extent> extents = find_segment_extents(inode.stage.extents, index);
+    // A chunk that another segment has fetched must stay when that one is dropped.
+    for (const proto::Extent& extent : extents) {
+      if (reservations_.contains(extent.chunk().digest())) reserve_space(*file, extent);
+    }
     std::erase_if(extents, [&](const proto::Extent& extent) { return is_cached(cache_, extent); });
     if (std::ranges::all_of(extents,
                             [&](const auto& extent) { return reserve_space(*file, extent); })) {

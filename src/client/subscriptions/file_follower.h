@@ -32,9 +32,15 @@ class FileFollower {
                                                                    std::string digest);
 
  private:
-  struct FetchedChunk {
+  // Shared by all followed segments that have one digest.
+  struct Reservation {
     Semaphore::Permit cache_space;
     std::shared_ptr<void> unread_mark;
+    bool is_read = false;
+  };
+
+  struct FetchedChunk {
+    std::shared_ptr<Reservation> reservation;
     bool is_committed = false;
     bool is_requested_by_peer = false;  // Before its own fetch.
   };
@@ -66,7 +72,7 @@ class FileFollower {
   // Removes the unread chunks of the segments [begin_index, end_index) from the cache.
   void drop_chunks(FollowedFile& file, uint64_t begin_index, uint64_t end_index,
                    const ChunkFilter& should_keep = {});
-  // Has no effect if the map of a read grant has the chunk.
+  // Has no effect if the chunk is reserved, or the map of a read grant has it.
   void erase_from_cache(InodeId inode_id, const ChunkKey& key);
   // Drops the idle file that was used longest ago. Returns false if there is none.
   bool evict_idle_file();
@@ -88,6 +94,8 @@ class FileFollower {
   Semaphore window_bytes_;
   Semaphore unread_bytes_;
   Condition space_released_;
+  // The chunks that nobody has read, by digest.
+  std::map<std::string, std::weak_ptr<Reservation>> reservations_;
   std::map<InodeId, FilePointer> files_;
   TaskScope tasks_;
   TaskScope expiry_task_;

@@ -9,6 +9,7 @@
 namespace capfs {
 namespace {
 
+constexpr int kMaxAnnouncementAttempts = 8;
 constexpr int kMaxFlushCount = 3;
 constexpr uint64_t kMaxConcurrentRecipes = 32;
 // The limits of one copy between shards.
@@ -53,10 +54,12 @@ void apply_copy(CachedInode& inode, uint64_t begin, uint64_t end) {
 
 }  // namespace
 
-RangeCopier::RangeCopier(EventLoop& loop, Flusher& flusher, MetadataFetcher& metadata,
-                         ChunkIo& chunk_io, Metrics& metrics, const ClientOptions& options)
+RangeCopier::RangeCopier(EventLoop& loop, Flusher& flusher, ChunkAnnouncer& announcer,
+                         MetadataFetcher& metadata, ChunkIo& chunk_io, Metrics& metrics,
+                         const ClientOptions& options)
     : loop_(loop),
       flusher_(flusher),
+      announcer_(announcer),
       metadata_(metadata),
       chunk_io_(chunk_io),
       options_(options),
@@ -80,7 +83,22 @@ Task<Result<uint64_t>> RangeCopier::copy_range(std::shared_ptr<OpenFile> source,
   if (!grant) co_return make_refusal(inode->id, grant.error().message);
   CAPFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await submit_copy(destination.get(), &*copy));
   (copy->operation.has_source() ? shared_byte_count_ : duplicated_byte_count_).Increment(size);
+  if (announcer_.has_subscribers(get_shard_id(inode->id)))
+    announcements_.spawn(announce_copy(inode, request.offset, request.offset + size));
   co_return size;
+}
+
+Task<> RangeCopier::announce_copy(InodePointer inode, uint64_t begin, uint64_t end) {
+  // The next copy to the file invalidates a running fill.
+  for (int attempt_count = 0; attempt_count < kMaxAnnouncementAttempts; ++attempt_count) {
+    const Result<FillToken> token = FillToken::issue(inode, kSharedBits);
+    if (!token) break;
+    const auto extents = co_await metadata_.find_extents(*token, begin, end);
+    if (!extents) continue;
+    for (const proto::Extent& extent : *extents)
+      announcer_.record_segment(*inode, extent.offset() / kSegmentSize);
+    break;
+  }
 }
 
 Task<Result<void>> RangeCopier::acquire_clean_inode(InodePointer inode, CapabilityBits bits,

@@ -12,8 +12,9 @@ namespace capfs {
 // docs/protocol/clones.md.
 class RangeCopier {
  public:
-  RangeCopier(EventLoop& loop, Flusher& flusher, MetadataFetcher& metadata, ChunkIo& chunk_io,
-              Metrics& metrics, const ClientOptions& options);
+  RangeCopier(EventLoop& loop, Flusher& flusher, ChunkAnnouncer& announcer,
+              MetadataFetcher& metadata, ChunkIo& chunk_io, Metrics& metrics,
+              const ClientOptions& options);
 
   // See Client::copy_range().
   Task<Result<uint64_t>> copy_range(std::shared_ptr<OpenFile> source,
@@ -39,15 +40,19 @@ class RangeCopier {
   Task<> duplicate_chunk(Session* session, Copy* copy, std::vector<proto::Extent*> extents,
                          Result<void>* result);
   Task<Result<uint64_t>> submit_copy(const OpenFile* destination, const Copy* copy);
+  // Loads the extents of the committed copy to [begin, end), and tells the subscribers.
+  Task<> announce_copy(InodePointer inode, uint64_t begin, uint64_t end);
 
   EventLoop& loop_;
   Flusher& flusher_;
+  ChunkAnnouncer& announcer_;
   MetadataFetcher& metadata_;
   ChunkIo& chunk_io_;
   const ClientOptions& options_;
   Counter& shared_byte_count_;
   Counter& duplicated_byte_count_;
   Semaphore recipe_slots_;
+  TaskScope announcements_;
 };
 
 }  // namespace capfs

@@ -127,13 +127,17 @@ bool SubscriptionServer::has_bit(SessionId session_id, InodeId inode_id, Capabil
 
 Task<Result<PermissionChain>> SubscriptionServer::read_chain(uint64_t term_id,
                                                              proto::LinkHint link) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const auto entry,
-                            co_await records_.read_entry(link.parent_id(), link.name()));
-  if (entry.inode_id() != link.inode_id() || !S_ISREG(entry.type())) {
-    co_return make_error(ErrorCode::kNotFound, "parent_id={} has no such link to inode_id={}",
-                         link.parent_id(), link.inode_id());
-  }
+  const auto entry = co_await records_.read_entry(link.parent_id(), link.name());
   CAPFS_CO_ASSIGN_OR_RETURN(const auto file, co_await records_.read_inode(link.inode_id()));
+  // The writer knows no link after another client's rename, or in a directory of another shard.
+  if (!entry || entry->inode_id() != link.inode_id()) {
+    const auto& links = file.link_record().links();
+    link.set_parent_id(links.empty() ? 0 : links.rbegin()->parent_id());
+  }
+  if (link.parent_id() == 0 || !S_ISREG(file.mode())) {
+    co_return make_error(ErrorCode::kNotFound, "inode_id={} is no regular file with a known link",
+                         link.inode_id());
+  }
   PermissionChain chain{get_permissions(file)};
   for (InodeId directory_id = link.parent_id();
        chain.back().inode_id != kRootInodeId && chain.size() < kMaxChainLength;) {
