@@ -15,6 +15,10 @@
 The end of the sessions does not depend on the barrier: it protects only against a later increase of `i_size`, which only the new daemon makes. After a timeout, that daemon gives each
 node with a reader the state that a truncation leaves, so it waits for the readers and evicts the pages past the end before an extension, and before it opens the read gate.
 
-**Cost.** The restart state has format 3. After a timeout, the first extension of each open file runs one more barrier.
+**The same mistake elsewhere.** A job without CPU time inside a page fault has that page's lock, which stopped the watchdog's invalidation with the same effect. The sessions must outlast those pages, so a bound
+does not help. The drain now holds the page reads and removes the pages as its last step, while the daemon still renews. If that does not end, the daemon serves again, and the takeover is repeated or refused.
+The watchdog can still wait for a job that has lost its core between locking a page and sending its READ, and after a crash.
 
-**Test.** `starved_job_makes_takeover_lose_locks.py`: the takeover took 15.4 s and lost the lock and the removed file. Now it keeps both.
+**Cost.** The pages are removed before the exit instead of after it. The restart state has format 3. After a timeout, the first extension of each open file runs one more barrier.
+
+**Test.** `starved_job_makes_takeover_lose_locks.py`: the takeover took 15.4 s and lost the lock and the removed file. Now it keeps both. `CASE=page_lock` failed in the same way with only the first fix.

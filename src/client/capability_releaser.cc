@@ -100,6 +100,7 @@ Task<bool> CapabilityReleaser::prepare_release(InodePointer inode, CapabilityBit
     inode->writes.may_commit_release =
         (inode->held_bits & released_bits) == kWriteBits && inode->writes.mapped_ranges.empty();
     inode->writes.mapped_ranges = {};
+    send_untracked_write_time(inode);
     co_await commit_all_writes(inode);
     if (is_release_sent != nullptr) *is_release_sent = inode->writes.is_release_sent;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/client_records.h"
+#include "client/write/write_once.h"
 #include "protocol/limits.h"
 #include "protocol/request_access.h"
 #include "protocol/session_limits.h"
@@ -151,6 +152,7 @@ void InodeTable::apply_report(const proto::InodeReport& report, TimePoint submit
   if (!found) return;
   CachedInode& inode = **found;
   const bool is_new_version = report.attributes().data_version() != inode.attributes.data_version();
+  observe_reported_time(inode, report.attributes().modification_time());
   inode.attributes = report.attributes();
   if (is_new_version) observe_version(inode, /*is_external=*/!has_bits(inode.held_bits, kWrite));
   inode.is_mixed = report.is_mixed();

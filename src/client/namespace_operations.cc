@@ -5,6 +5,7 @@
 #include "client/read/remote_lookup.h"
 #include "client/trash_position.h"
 #include "client/write/commit.h"
+#include "client/write/write_once.h"
 #include "protocol/entry_name.h"
 #include "protocol/file_time.h"
 #include "protocol/limits.h"
@@ -378,6 +379,7 @@ Task<Result<AttributesResult>> NamespaceOperations::set_attributes(
     proto::SetAttributesOperation operation) {
   CAPFS_CO_ASSIGN_OR_RETURN(const InodePointer inode, inodes_.get_inode(operation.inode_id()));
   CAPFS_CO_RETURN_IF_ERROR(co_await check_not_cancelled());
+  if (operation.has_modification_time()) discard_reported_time(*inode);
   if (buffer_attribute_change(*inode, operation, make_file_time(loop_.get_wall_time_ns()))) {
     kernel_cache_.invalidate_attributes(inode->id);
     co_return co_await get_attributes(inode->id);

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-# Expected failure: KB618
 # Slow: it creates 200,000 files
 """The memory of a mount's daemon stays within its options, however many files a job has examined (C9).
 
-The options permit 7 MiB, and C9 adds 128 MiB of free buffers. No file is opened, so the indexes are empty, and `du` has
-few open listings. Correct: `du` of 200,000 files adds at most 135 MiB to the daemon's resident memory.
+The options permit 7 MiB and 1,000 kernel inodes, and C9 adds 128 MiB of free buffers.
+No file is opened, so the indexes are empty, and `du` has few open listings.
+Correct: `du` of 200,000 files adds at most 135 MiB to the daemon's resident memory.
 With WITHOUT_TRIGGER=1, it examines 30,000 files.
 """
 import os
@@ -16,7 +16,7 @@ from harness import CAPFS, Result, is_serving, require_condition, run_command, r
 
 FILE_COUNT, JOB_COUNT, MAX_GROWTH_MIB = 30_000 if os.environ.get("WITHOUT_TRIGGER") else 200_000, 4, 135
 MEMORY_OPTIONS = ["--memory-cache-size", "2MiB", "--dirty-memory-size", "4MiB", "--metadata-memory-size", "1MiB",
-                  "--max-cached-inodes", "1000", "--max-prefetched-entries", "0"]
+                  "--max-cached-inodes", "1000", "--max-kernel-inodes", "1000", "--max-prefetched-entries", "0"]
 
 
 def read_resident_mib(process_id):

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB608
 """N16: a process of the writer's mount reads a spooled file with O_DIRECT, at an unaligned offset.
 
 Correct: it gets the bytes. The cache directory is on ext4, because tmpfs needs no alignment.

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-# Expected failure: KB620 (race)
 # Serial: the size updates of other mounts would wait for the job without CPU time
 """A low-priority job that reads only a local file delays the reads of a capfs file that another mount has extended.
 
 The SCHED_IDLE job shares a core with 24 busy jobs. It has no descriptor of capfs. The daemon and the reader have the other cores.
 Correct (docs/kernel-interface.md, Nodes: the reader barrier takes milliseconds): the read returns within 10 s.
-WITHOUT_TRIGGER=1 gives the job the normal priority.
+WITHOUT_TRIGGER=1 gives the job the normal priority. With CASE=sendfile, it uses that call.
 """
 import mmap
 import os
@@ -31,6 +30,9 @@ def read_local_file(path: Path, core: int, state: mmap.mmap) -> None:
     if HAS_TRIGGER:
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     state[HAS_STARTED] = 1
+    null_descriptor = os.open("/dev/null", os.O_WRONLY)
+    while os.environ.get("CASE") == "sendfile":
+        os.sendfile(null_descriptor, descriptor, 0, LOCAL_SIZE)
     while True:
         os.preadv(descriptor, [buffer], 0)
 

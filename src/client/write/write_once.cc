@@ -19,6 +19,23 @@ Task<Result<void>> acquire_write_bits(const OpenFile* file, OperationProtection*
   co_return file->check_for_lost_writes();
 }
 
+bool is_same_time(const proto::FileTime& left, const proto::FileTime& right) {
+  return !is_earlier(left, right) && !is_earlier(right, left);
+}
+
+// Reports the time that another client has set, until the next write.
+struct RetimedWrites final : UntrackedWrites {
+  Status get_status() const override {
+    Status status = writes->get_status();
+    if (is_same_time(status.modification_time, last_write_time)) status.modification_time = time;
+    return status;
+  }
+
+  std::shared_ptr<const UntrackedWrites> writes;
+  proto::FileTime last_write_time;
+  proto::FileTime time;
+};
+
 }  // namespace
 
 Task<Result<void>> announce_writable_open(NamespaceOperations* names, InodePointer inode) {
@@ -129,6 +146,36 @@ Task<Result<void>> withdraw_untracked_writes(InodeTable* inodes, std::shared_ptr
                                                     if (is_lost) inodes->record_loss(*inode);
                                                   }));
   co_return file->check_for_lost_writes();
+}
+
+void send_untracked_write_time(const InodePointer& inode) {
+  if (!inode->write_once.untracked_writes) return;
+  inode->writes.modification_time =
+      inode->write_once.untracked_writes->get_status().modification_time;
+  inode->writes.is_modification_time_sent = false;
+  send_modification_time(inode);
+}
+
+// The old attributes have the time of send_untracked_write_time(), or of an earlier call.
+void observe_reported_time(CachedInode& inode, const proto::FileTime& time) {
+  std::shared_ptr<const UntrackedWrites>& writes = inode.write_once.untracked_writes;
+  const proto::FileTime& old_time = inode.attributes.modification_time();
+  if (!writes || has_bits(inode.held_bits, kBuffer) || is_same_time(old_time, time)) return;
+  const auto* earlier = dynamic_cast<const RetimedWrites*>(writes.get());
+  auto retimed = std::make_shared<RetimedWrites>();
+  retimed->writes = earlier != nullptr ? earlier->writes : writes;
+  retimed->last_write_time = earlier != nullptr && is_same_time(earlier->time, old_time)
+                                 ? earlier->last_write_time
+                                 : old_time;
+  retimed->time = time;
+  writes = std::move(retimed);
+}
+
+void discard_reported_time(CachedInode& inode) {
+  std::shared_ptr<const UntrackedWrites>& writes = inode.write_once.untracked_writes;
+  if (const auto retimed = std::dynamic_pointer_cast<const RetimedWrites>(writes)) {
+    writes = retimed->writes;
+  }
 }
 
 void add_untracked_writes(const CachedInode& inode, AttributesResult& result) {

@@ -27,6 +27,12 @@ Task<Result<void>> announce_untracked_writes(std::shared_ptr<OpenFile> file,
                                              std::shared_ptr<const UntrackedWrites> copy);
 Task<Result<void>> withdraw_untracked_writes(InodeTable* inodes, std::shared_ptr<OpenFile> file,
                                              bool is_lost);
+// These three order the untracked writes of `inode`, if it has some, with explicit changes of its
+// modification time. Call the first before a release of kBuffer, the second before a report
+// replaces the attributes, and the third when this client sets the time.
+void send_untracked_write_time(const InodePointer& inode);
+void observe_reported_time(CachedInode& inode, const proto::FileTime& time);
+void discard_reported_time(CachedInode& inode);
 // These two add the untracked writes of `inode`, if it has some.
 void add_untracked_writes(const CachedInode& inode, AttributesResult& result);
 void add_untracked_writes(const CachedInode& inode, proto::AttributeQueryAnswer& answer);

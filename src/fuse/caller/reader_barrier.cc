@@ -58,7 +58,8 @@ class RunnableThread {
     const Statistics statistics = read_statistics();
     // The stack is valid if the thread has had no core since the status was read.
     if (statistics.arrival_count <= count_context_switches(status) &&
-        (is_holder_ ? is_outside_read(stack) : !is_in_cached_read(stack))) {
+        (is_holder_ ? is_outside_read(stack)
+                    : !is_in_cached_read(stack) || is_in_local_read(stack))) {
       return true;
     }
     if (statistics.cpu_time - cpu_time_ >= kProgressCpuTime) {
@@ -103,6 +104,15 @@ class RunnableThread {
   static bool is_in_cached_read(std::string_view stack) {
     return contains_text(stack, "filemap_read") || contains_text(stack, "filemap_splice_read") ||
            contains_text(stack, "filemap_fault") || contains_text(stack, "page_cache_ra");
+  }
+
+  // True if the thread is in the read function of a file system that reads no other file. A page
+  // fault in its buffer may concern any file.
+  static bool is_in_local_read(std::string_view stack) {
+    constexpr std::array kFunctions{" ext4_file_read_iter+", " xfs_file_buffered_read+",
+                                    " btrfs_file_read_iter+", " blkdev_read_iter+"};
+    return !contains_text(stack, "_fault") &&
+           std::ranges::any_of(kFunctions, std::bind_front(contains_text, stack));
   }
 
   // True if the kernel stack reaches an entry point and has no function of a read.

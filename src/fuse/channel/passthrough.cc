@@ -1,5 +1,6 @@
 #include "fuse/channel/passthrough.h"
 
+#include <fcntl.h>
 #include <sys/ioctl.h>
 
 #include <cstring>
@@ -31,7 +32,10 @@ constexpr uint64_t kPassthroughInitFlag = uint64_t{1} << 37;
 constexpr uint32_t kPassthroughOpenFlag = 1U << 7;
 
 OpenReply make_open_reply(const fuse_file_info& file, BackingId backing_id) {
-  return {file.fh, kPassthroughOpenFlag | (file.noflush != 0 ? FOPEN_NOFLUSH : 0U), backing_id};
+  uint32_t flags = kPassthroughOpenFlag | (file.noflush != 0 ? FOPEN_NOFLUSH : 0U);
+  // The daemon answers these reads, because the backing file would need aligned ones.
+  if ((file.flags & (O_ACCMODE | O_DIRECT)) == (O_RDONLY | O_DIRECT)) flags |= FOPEN_DIRECT_IO;
+  return {file.fh, flags, backing_id};
 }
 
 fuse_attr convert_to_fuse_attributes(const struct stat& status) {

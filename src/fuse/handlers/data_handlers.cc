@@ -67,7 +67,10 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
       std::vector<MappedBuffer> buffers,
       co_await mapped_buffers_.find_buffers(caller, node->inode_id, read, transfer));
   while (may_differ_from_pages(*node)) co_await context_.sizes.poll_running_calls(node);
-  CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await context_.client.read(read));
+  Task<Result<ReadResult>> reading =
+      node->is_spooled() ? read_spooled_range(&context_, node, read.offset, read.size)
+                         : context_.client.read(read);
+  CAPFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await std::move(reading));
   if (ImageGuard::has_erofs_superblock(read.offset, result.parts)) {
     co_await images_.inspect_superblock_read(node, read.handle, caller.pid);
   }
@@ -91,6 +94,12 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
 }
 
 HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadRequest read) {
+  // From splice() on a descriptor that was opened with O_DIRECT. No passthrough write would
+  // invalidate the pages.
+  if (node->is_spooled()) {
+    co_return make_error(ErrorCode::kIoError, "the spooled inode_id={} has no pages",
+                         node->inode_id);
+  }
   const CacheableRequestScope scope(context_.nodes, *node);
   if (!node->watchdog_slot) {
     co_return make_error(ErrorCode::kOverloaded, "the watchdog's table has no slot for node_id={}",
@@ -118,8 +127,7 @@ HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadReq
   RevokeDelay delay;
   bool is_superblock_inspected = false;
   while (!request->is_answered()) {
-    // A writable page needs the write bits, which a drain must release.
-    if (node->is_writable() && drainer_.is_holding()) {
+    if (drainer_.is_holding_page_reads(*node)) {
       permit.reset();
       delay.reset();
       co_await drainer_.wait_for_release();

@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/handlers/caller_rights.h"
+#include "fuse/handlers/spool_handlers.h"
 #include "protocol/extended_attributes.h"
 #include "protocol/limits.h"
 
@@ -66,6 +67,9 @@ HandlerTask ExtendedAttributeHandlers::set_value(Request* request, NodePointer n
   if (value && value->size() > kMaxExtendedAttributeBytes) {
     request->reply_status(ENOSPC);
     co_return {};
+  }
+  if (value && name == kFileCapabilitiesName) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await finish_spooled_writes(&context_, node));
   }
   // The kernel tests the sticky bit before its GETATTR, and so may have used an old mode.
   const bool requires_owner = S_ISDIR(node->permissions.mode) &&

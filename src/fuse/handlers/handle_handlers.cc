@@ -105,7 +105,8 @@ Task<Result<fuse_file_info>> HandleHandlers::register_handle(Request* request, N
   // FLUSH makes a close wait for the daemon and the inode lock. Without it, RELEASE ends the
   // descriptor's locks.
   const bool needs_flush = has_write_access(flags) || context_.client.has_locks(node->inode_id);
-  co_return fuse_file_info{.direct_io = handle.has_direct_io,
+  co_return fuse_file_info{.flags = flags,
+                           .direct_io = handle.has_direct_io,
                            .keep_cache = 1,
                            .noflush = !needs_flush,
                            .fh = file->handle};

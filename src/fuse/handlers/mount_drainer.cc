@@ -70,6 +70,18 @@ Task<Result<void>> MountDrainer::save_buffers() {
   co_return co_await context_.client.release_write_bits();
 }
 
+// The watchdog would wait for a job that has a page's lock and no CPU time, and nobody would renew
+// the sessions meanwhile.
+Task<Result<void>> MountDrainer::remove_pages() {
+  const auto nodes = context_.pages.get_nodes_with_pages();
+  std::vector<Task<>> removals;
+  for (const NodePointer& node : std::vector(nodes.begin(), nodes.end())) {
+    removals.push_back(context_.pages.invalidate_pages(node));
+  }
+  co_await wait_for_all(context_.loop, std::move(removals));
+  co_return {};
+}
+
 Task<Error> MountDrainer::drain_and_exit(Options options) {
   const TimePoint deadline = context_.loop.get_time() + options.timeout;
   for (Duration change_timeout = kMinChangeTimeout;;
@@ -89,12 +101,13 @@ Task<Error> MountDrainer::drain_and_exit(Options options) {
 
 Task<Error> MountDrainer::run_attempt(const Options* options, Duration change_timeout) {
   EventLoop& loop = context_.loop;
-  const auto set_gate_paused = [options](bool is_paused) {
+  const auto set_reads_paused = [this, options](bool is_paused) {
+    is_in_last_step_ = is_paused;
     if (options->gate != nullptr) options->gate->set_paused(is_paused);
   };
   is_holding_ = true;
   const absl::Cleanup release_requests = [&] {
-    set_gate_paused(false);
+    set_reads_paused(false);
     is_holding_ = false;
     released_.notify_all();
   };
@@ -108,17 +121,17 @@ Task<Error> MountDrainer::run_attempt(const Options* options, Duration change_ti
     context_.invalidator.replay_spooled_pages();
     Result<void> readiness;
     if (running_change_count_ > 0) {
-      set_gate_paused(false);
+      set_reads_paused(false);
       needs_release = true;
       readiness = make_error(ErrorCode::kTimeout, "change_count={} changes have not finished",
                              running_change_count_);
     } else if (context_.pinned_pages.has_unrecorded_losses() ||
                context_.nodes.has_background_change()) {
-      set_gate_paused(false);
+      set_reads_paused(false);
       needs_release = true;
       readiness = make_error(ErrorCode::kTimeout, "a change by the daemon itself has not finished");
     } else if (readiness = context_.client.check_inheritable(); !readiness || needs_release) {
-      set_gate_paused(false);
+      set_reads_paused(false);
       const Result<void> release =
           co_await wait_for_step(context_.client.release_write_bits(),
                                  "the commit of the last writes", options, attempt_deadline);
@@ -127,8 +140,15 @@ Task<Error> MountDrainer::run_attempt(const Options* options, Duration change_ti
         deadline = std::min(loop.get_time() + change_timeout, attempt_deadline);
         continue;
       }
+    } else if (!context_.pages.get_nodes_with_pages().empty()) {
+      set_reads_paused(true);
+      const Result<void> removal = co_await wait_for_step(
+          remove_pages(), "the removal of the kernel's pages", options, attempt_deadline);
+      if (!removal) co_return removal.error();
+      deadline = std::min(loop.get_time() + change_timeout, attempt_deadline);
+      readiness = make_error(ErrorCode::kTimeout, "the kernel still has pages");
     } else {
-      set_gate_paused(true);
+      set_reads_paused(true);
       if (options->gate == nullptr || options->gate->is_idle()) {
         if (const auto lock = try_exclude_suspensions()) co_return options->exit_daemon();
       }

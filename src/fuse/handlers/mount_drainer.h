@@ -31,6 +31,10 @@ class MountDrainer {
   void cancel_tasks() { tasks_.cancel_all(); }
 
   bool is_holding() const { return is_holding_; }
+  // A writable page needs the write bits, which a drain releases. The other pages are removed last.
+  bool is_holding_page_reads(const Node& node) const {
+    return is_holding_ && (node.is_writable() || (is_in_last_step_ && !node.is_sealed()));
+  }
   // Call before the handler of a change starts, if is_holding().
   Task<> hold_change(const Request* request, NodePointer node, RequestKind kind);
   // Call while is_holding(). Resumes after a short delay, or when that has become false.
@@ -45,10 +49,13 @@ class MountDrainer {
   Task<Result<void>> wait_for_step(Task<Result<void>> step, const char* description,
                                    const Options* options, TimePoint deadline);
   Task<Result<void>> save_buffers();
+  Task<Result<void>> remove_pages();
 
   const MountContext& context_;
   MountRestorer& restorer_;
   bool is_holding_ = false;
+  // No change is running, and the read gate is paused.
+  bool is_in_last_step_ = false;
   size_t running_change_count_ = 0;
   Condition released_{context_.loop};
   TaskScope tasks_;

@@ -47,6 +47,30 @@ HandlerTask allocate_spooled_range(const MountContext* context, NodePointer node
   });
 }
 
+HandlerTask finish_spooled_writes(const MountContext* context, NodePointer node) {
+  if (node->is_spooled()) co_return co_await context->spools.save_file(node->inode_id);
+  CAPFS_CO_ASSIGN_OR_RETURN(
+      const AttributesResult file,
+      co_await context->client.get_attributes(node->inode_id, /*needs_directory_times=*/false));
+  if (!file.attributes.has_untracked_writes()) co_return {};
+  co_return make_error(ErrorCode::kBusy, "another mount is spooling inode_id={}", node->inode_id);
+}
+
+Task<Result<ReadResult>> read_spooled_range(const MountContext* context, NodePointer node,
+                                            uint64_t offset, uint64_t size) {
+  if (node->spool.is_lost) {
+    co_return make_error(ErrorCode::kLostWrite, "inode_id={} has lost its spooled writes",
+                         node->inode_id);
+  }
+  const auto read = [file = node->spool.file, offset, size]() -> Result<ReadResult> {
+    CAPFS_ASSIGN_OR_RETURN(Buffer data, file->read_range(offset, offset + size));
+    ReadResult result{.file_size = file->get_status().size};
+    if (!data.empty()) result.parts.push_back(std::move(data));
+    return result;
+  };
+  co_return co_await run_offloaded(context->loop, WorkKind::kDisk, read);
+}
+
 Task<Result<std::optional<uint64_t>>> seek_spooled_file(const MountContext* context,
                                                         NodePointer node, uint64_t offset,
                                                         int whence) {
