@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <ranges>
+
 #include "backup/catalog.h"
 #include "backup/data_restore.h"
 #include "base/backoff.h"
@@ -177,44 +179,71 @@ class BackupAttempt {
   std::deque<NeededChunk> needed_chunks_;
 };
 
+struct ReadableBackup {
+  StoredBackup backup;
+  proto::DataBackupManifest manifest;
+};
+
+// Skips damaged manifests, from which nothing can be restored.
+Task<Result<std::optional<ReadableBackup>>> find_newest_readable_backup(Repository* repository) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto backups, co_await repository->list_backups());
+  for (const StoredBackup& backup : std::views::reverse(backups)) {
+    auto manifest = co_await repository->read_manifest(backup);
+    if (has_error(manifest, ErrorCode::kCorrupt)) {
+      spdlog::warn("ignoring a backup: {}", manifest.error().message);
+      continue;
+    }
+    CAPFS_CO_RETURN_IF_ERROR(manifest);
+    co_return ReadableBackup{backup, *std::move(manifest)};
+  }
+  co_return std::nullopt;
+}
+
 // The backups of a second cluster would displace those of the first at the next pruning.
 Task<Result<uint32_t>> select_number(Repository* repository, std::string cluster_id) {
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto newest, co_await find_newest_readable_backup(repository));
+  if (newest && newest->manifest.source().cluster_id() != cluster_id) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the target has backups of cluster_id={}, expected {}; use another target",
+                         escape_bytes(newest->manifest.source().cluster_id()), cluster_id);
+  }
   CAPFS_CO_ASSIGN_OR_RETURN(const auto backups, co_await repository->list_backups());
-  if (backups.empty()) co_return 1;
-  CAPFS_CO_ASSIGN_OR_RETURN(const auto manifest,
-                            co_await repository->read_manifest(backups.back()));
-  if (manifest.source().cluster_id() == cluster_id) co_return backups.back().number + 1;
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "the target has backups of cluster_id={}, expected {}; use another target",
-                       escape_bytes(manifest.source().cluster_id()), cluster_id);
+  co_return backups.empty() ? 1 : backups.back().number + 1;
 }
 
 // A restore takes the newest backup, which must not be that of a rebuilt cluster without the files.
 Task<Result<void>> check_recovery_is_finished(Repository* repository, BlobStore* blobs,
                                               const proto::DataBackupManifest* manifest) {
-  CAPFS_CO_ASSIGN_OR_RETURN(const auto backups, co_await repository->list_backups());
-  if (backups.empty()) co_return {};
+  CAPFS_CO_ASSIGN_OR_RETURN(const auto newest, co_await find_newest_readable_backup(repository));
+  if (!newest) co_return {};
   CAPFS_CO_ASSIGN_OR_RETURN(const bool is_own, co_await has_same_incarnation(
-                                                   repository, blobs, backups.back(), manifest));
+                                                   repository, blobs, newest->backup, manifest));
   if (is_own) co_return {};
   CatalogReader catalog(repository->get_loop(), *blobs, *manifest);
+  CatalogReader old_catalog(repository->get_loop(), *blobs, newest->manifest);
   bool has_entry = false;
-  bool has_unfinished_restore = false;
+  std::string staging_name;
   std::optional<int> page_index;
   do {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto batch,
                               co_await catalog.read_entries(kRootInodeId, page_index));
     for (const proto::BackupRecords::Entry& record : batch.records) {
       has_entry = true;
-      has_unfinished_restore |= record.entry().name().starts_with(kRestoreDirectoryPrefix);
+      const std::string& name = record.entry().name();
+      // A staging directory that the backup has was restored like any other entry.
+      if (name.starts_with(kRestoreDirectoryPrefix) && !co_await old_catalog.resolve_path({name}))
+        staging_name = name;
     }
     page_index = batch.next_page_index;
   } while (page_index);
-  if (has_entry && !has_unfinished_restore) co_return {};
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "backup {} is of another incarnation of the file system, and this one {}; "
-                       "finish `capfs backup restore` first, or use another target",
-                       backups.back().number, has_entry ? "has an unfinished restore" : "is empty");
+  if (has_entry && staging_name.empty()) co_return {};
+  co_return make_error(
+      ErrorCode::kInvalidArgument,
+      "backup {} is of another incarnation of the file system, and this one {}; finish `capfs "
+      "backup restore` first, or use another target",
+      newest->backup.number,
+      has_entry ? fmt::format("has an unfinished restore in \"/{}\"", escape_bytes(staging_name))
+                : "is empty");
 }
 
 Task<Result<DataBackupResult>> write_locked_backup(Repository* repository, RepositoryLock* lock,

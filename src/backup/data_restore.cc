@@ -95,8 +95,23 @@ class StagedRestore {
                                                                       : request_.destination)));
   }
 
+  Task<Result<void>> check_root_is_empty() {
+    CAPFS_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
+                              co_await client_.read_directory(kRootInodeId, ""));
+    for (const proto::DirectoryEntry& entry : page.entries) {
+      if (entry.name().starts_with(kRestoreDirectoryPrefix)) continue;
+      co_return make_error(
+          ErrorCode::kAlreadyExists,
+          "\"/\" has the entry \"{}\", and would get the owner, mode and policy of "
+          "\"{}\"; --to must name a new path",
+          escape_bytes(entry.name()), escape_bytes(format_path(request_.source)));
+    }
+    co_return {};
+  }
+
   Task<Result<void>> check_destination() {
     if (!is_restoring_root()) co_return co_await check_absence(request_.destination.back());
+    if (!request_.source.empty()) co_return co_await check_root_is_empty();
     std::optional<int> page_index;
     do {
       CAPFS_CO_ASSIGN_OR_RETURN(const auto batch,
@@ -140,6 +155,7 @@ class StagedRestore {
         co_await ensure_private_entry({staging_.inode_id(), kLockName}, S_IFREG));
     CAPFS_CO_ASSIGN_OR_RETURN(const OpenResult opened,
                               co_await client_.open(lock_id, /*is_writable=*/false));
+    files_.set_lock(lock_id, opened.handle);
     co_return opened.handle;
   }
 
@@ -156,14 +172,15 @@ class StagedRestore {
       CAPFS_CO_ASSIGN_OR_RETURN(const bool is_whole, co_await compare_earlier_result());
       if (!is_whole) {
         CAPFS_CO_RETURN_IF_ERROR(co_await check_destination());
-        CAPFS_CO_RETURN_IF_ERROR(co_await remove_entry(&client_, completion));
+        CAPFS_CO_RETURN_IF_ERROR(
+            co_await files_.remove_unfinished_entry(completion, marker->inode_id()));
         marker.reset();
       }
     }
     if (!marker) {
       CAPFS_CO_RETURN_IF_ERROR(co_await check_destination());
       CAPFS_CO_RETURN_IF_ERROR(co_await build_tree());
-      CAPFS_CO_RETURN_IF_ERROR(client_.check_locks(lock));
+      CAPFS_CO_RETURN_IF_ERROR(co_await files_.check_lock());
       CAPFS_CO_RETURN_IF_ERROR(co_await ensure_private_entry(completion, S_IFIFO));
     }
     CAPFS_CO_RETURN_IF_ERROR(co_await publish_tree());

@@ -45,11 +45,13 @@ Task<Result<void>> link_entry(Client* client, EntryLocation location, InodeId in
   co_return {};
 }
 
-Task<Result<void>> remove_entry(Client* client, EntryLocation location, bool is_directory) {
+Task<Result<void>> remove_entry(Client* client, EntryLocation location, bool is_directory,
+                                InodeId expected_id) {
   proto::RemoveOperation operation;
   operation.set_parent_id(location.parent_id);
   operation.set_name(location.name);
   operation.set_is_directory(is_directory);
+  operation.set_expected_inode_id(expected_id);
   const Result<void> result = co_await client->remove(std::move(operation));
   co_return has_error(result, ErrorCode::kNotFound) ? Result<void>() : result;
 }
@@ -115,6 +117,20 @@ FileRestorer::FileRestorer(Repository& repository, BlobStore& blobs, CatalogRead
       progress_(progress),
       read_memory_(repository.get_loop(), kReadMemoryBytes) {}
 
+Task<Result<void>> FileRestorer::check_lock() {
+  // This waits for a lease on the lock's shard, or for the end of that session.
+  const auto attributes = co_await client_.get_attributes(lock_.first);
+  CAPFS_CO_RETURN_IF_ERROR(client_.check_locks(lock_.second));
+  CAPFS_CO_RETURN_IF_ERROR(attributes);
+  co_return {};
+}
+
+// The entry was unfinished while this restore had the lock, so a later owner replaces its inode.
+Task<Result<void>> FileRestorer::remove_unfinished_entry(EntryLocation location, InodeId inode_id) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await check_lock());
+  co_return co_await remove_entry(&client_, std::move(location), /*is_directory=*/false, inode_id);
+}
+
 Task<Result<InodeId>> FileRestorer::restore_file(EntryLocation location, proto::Attributes saved,
                                                  bool may_exist) {
   if (may_exist) {
@@ -126,7 +142,7 @@ Task<Result<InodeId>> FileRestorer::restore_file(EntryLocation location, proto::
         progress_.done_bytes += saved.allocated_bytes();
         co_return existing->inode_id();
       }
-      CAPFS_CO_RETURN_IF_ERROR(co_await remove_entry(&client_, location));
+      CAPFS_CO_RETURN_IF_ERROR(co_await remove_unfinished_entry(location, existing->inode_id()));
     }
   }
   CAPFS_CO_ASSIGN_OR_RETURN(const auto inode, co_await create_entry(&client_, location, saved));
@@ -177,8 +193,7 @@ Task<Result<void>> FileRestorer::write_content(FileHandle handle, const proto::A
   }
   // `capfs recover` accepts the holes of a file only if it was synced.
   const bool has_synced_holes = (saved->is_synced() || saved->allocated_bytes() > 0) &&
-                                !saved->has_unsynced_hole_offset() &&
-                                file.incomplete_ranges == RangeSet(saved->incomplete_ranges());
+                                !saved->has_unsynced_hole_offset() && !file.has_lost_chunk;
   if (file.incomplete_ranges.empty() || has_synced_holes) {
     CAPFS_CO_RETURN_IF_ERROR(co_await client_.sync(handle));
   }
@@ -201,6 +216,7 @@ Task<Result<void>> FileRestorer::write_extents(OutputFile* file,
     const uint64_t end = extent.offset() + extent.length();
     if (parts[index].empty()) {
       file->incomplete_ranges.add(extent.offset(), end);
+      file->has_lost_chunk = true;
     } else {
       CAPFS_CO_RETURN_IF_ERROR(
           co_await client_.write({file->handle, extent.offset(), std::move(parts[index])}));

@@ -18,8 +18,9 @@ Task<Result<std::optional<proto::Attributes>>> find_entry(Client* client, EntryL
 Task<Result<proto::Attributes>> create_entry(Client* client, EntryLocation location,
                                              proto::Attributes saved);
 Task<Result<void>> link_entry(Client* client, EntryLocation location, InodeId inode_id);
-// Succeeds if the name is absent.
-Task<Result<void>> remove_entry(Client* client, EntryLocation location, bool is_directory = false);
+// Succeeds if the name is absent. Fails if it has another inode than a nonzero `expected_id`.
+Task<Result<void>> remove_entry(Client* client, EntryLocation location, bool is_directory = false,
+                                InodeId expected_id = 0);
 // Sets the extended attributes and the policy, and then the owner, the mode and the times.
 Task<Result<void>> restore_attributes(Client* client, InodeId inode_id, proto::Attributes saved);
 
@@ -36,6 +37,13 @@ class FileRestorer {
   FileRestorer(Repository& repository, BlobStore& blobs, CatalogReader& catalog, Client& client,
                BackupProgress& progress);
 
+  // `handle` has the lock of the staging directory. Call it before any function below.
+  void set_lock(InodeId inode_id, FileHandle handle) { lock_ = {inode_id, handle}; }
+  // Succeeds only if the lock was held from the start of the restore until after this call began.
+  Task<Result<void>> check_lock();
+  // Removes an entry that an interrupted restore has left unfinished, and which had `inode_id`
+  // before this call. Never removes what a later owner of the lock has built.
+  Task<Result<void>> remove_unfinished_entry(EntryLocation location, InodeId inode_id);
   // With `may_exist`, keeps a file that an interrupted restore has finished, and replaces another.
   Task<Result<InodeId>> restore_file(EntryLocation location, proto::Attributes saved,
                                      bool may_exist);
@@ -46,6 +54,7 @@ class FileRestorer {
     FileHandle handle = 0;
     uint64_t size = 0;
     RangeSet incomplete_ranges;
+    bool has_lost_chunk = false;
   };
 
   Task<Result<bool>> is_restored(InodeId inode_id, const proto::Attributes* saved);
@@ -60,6 +69,7 @@ class FileRestorer {
   Client& client_;
   BackupProgress& progress_;
   Semaphore read_memory_;
+  std::pair<InodeId, FileHandle> lock_;
   uint64_t incomplete_file_count_ = 0;
 };
 

@@ -54,6 +54,7 @@ Task<> TreeRestorer::run_worker() {
 }
 
 Task<Result<void>> TreeRestorer::run_job(Job job) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await files_.check_lock());
   if (job.entry) {
     CAPFS_CO_RETURN_IF_ERROR(co_await restore_entry(job.directory, *std::move(job.entry)));
   } else {
@@ -102,6 +103,7 @@ Task<Result<void>> TreeRestorer::start_directory(EntryLocation location, proto::
   std::optional<proto::Attributes> inode;
   if (may_exist) {
     CAPFS_CO_ASSIGN_OR_RETURN(inode, co_await find_entry(&client_, location));
+    CAPFS_CO_RETURN_IF_ERROR(co_await files_.check_lock());
   }
   const auto directory = std::make_shared<Directory>();
   *directory = {.saved = std::move(saved), .path = std::move(path), .is_new = !inode};
@@ -111,8 +113,12 @@ Task<Result<void>> TreeRestorer::start_directory(EntryLocation location, proto::
   directory->inode_id = inode->inode_id();
   // An incomplete directory accepts no new name.
   if (!directory->is_new && has_lost_creates(catalog_, directory->saved)) {
-    CAPFS_CO_RETURN_IF_ERROR(
-        co_await remove_entry(&client_, {directory->inode_id, std::string(kLostCreatesName)}));
+    const EntryLocation marker_location{directory->inode_id, std::string(kLostCreatesName)};
+    CAPFS_CO_ASSIGN_OR_RETURN(const auto marker, co_await find_entry(&client_, marker_location));
+    if (marker) {
+      CAPFS_CO_RETURN_IF_ERROR(
+          co_await files_.remove_unfinished_entry(marker_location, marker->inode_id()));
+    }
   }
   directory->is_write_once = inode->policy().is_write_once();
   const bool is_write_once = directory->saved.policy().is_write_once();
@@ -141,7 +147,10 @@ Task<Result<void>> TreeRestorer::restore_link(EntryLocation location, proto::Att
   if (may_exist) {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto existing, co_await find_entry(&client_, location));
     if (existing && existing->inode_id() == linked.restored_id) co_return {};
-    if (existing) CAPFS_CO_RETURN_IF_ERROR(co_await remove_entry(&client_, location));
+    if (existing) {
+      CAPFS_CO_RETURN_IF_ERROR(
+          co_await files_.remove_unfinished_entry(location, existing->inode_id()));
+    }
   }
   co_return co_await link_entry(&client_, location, linked.restored_id);
 }
@@ -156,6 +165,7 @@ Task<Result<void>> TreeRestorer::set_policy(DirectoryPointer directory, bool is_
 }
 
 Task<Result<void>> TreeRestorer::finish_directory(DirectoryPointer directory) {
+  CAPFS_CO_RETURN_IF_ERROR(co_await files_.check_lock());
   if (!directory->deferred_files.empty()) {
     CAPFS_CO_RETURN_IF_ERROR(co_await set_policy(directory, !directory->is_write_once));
     for (SavedEntry& entry : std::exchange(directory->deferred_files, {})) {
