@@ -13,5 +13,6 @@ Admitting each request that starts where the same thread's previous one has ende
 **Cost.** Each further request of that call takes a query, and counts in `capfs_client_quota_refusals_total`.
 
 **Left.** Without proof the call is still short: an overwrite from asynchronous I/O or from a hidden process, and an append during which the daemon raises the kernel's size.
+That is KB786; `asynchronous_overwrite_across_quota_is_short.py` shows the first case, and the others are from the code.
 
 **Test.** `write_across_quota_is_short.py`.

@@ -10,6 +10,6 @@
 
 Walking the ancestors of each quota at the limit was rejected: the reports would grow with the trash, and each `set` would walk all of it.
 
-**Cost.** A removed tree is scanned even if no quota is above it, since one may be inside. That rewrites each inode once, in the background, and again after a restore. The cost was not measured. A tree that 0.5.0 has removed keeps its limits until the purge.
+**Cost.** A removed tree is scanned even if no quota is above it, since one may be inside. That rewrites each inode once, in the background, and again after a restore. The cost was not measured. A pending retention ends only while no shard has a scan, so continuous removals of large trees prolong it. A tree that 0.5.0 has removed keeps its limits until the purge.
 
 **Test.** `removed_directories_exhaust_quota_limit.py`, `QuotaTest.QuotasInRemovedTreeReturnWithIt`.

@@ -15,6 +15,8 @@
 | Check the files in the client | A certificate's restriction must not depend on its holder |
 | Let the survey of a removed tree move each link of a file with several links into the trash of its directory | The rules of KB586 and KB722 would then apply. It needs a new action of the state machine, and a restore that waits for the survey and then visits those directories. This is the option to try |
 
+Since [KB600](kb600-removed-tree-takes-linked-files-out-of-quota.md), the quota scan visits each removed tree, and records in a file's `LinkRecord` which of its directories are removed. `check_links` could ignore those, which is the first option. The restore still returns the link, and a lookup or rename is authorized by its directory alone, so the link itself must enter the trash. That scan cannot do it, because it changes only inodes and takes no entry lock.
+
 **Workaround.** Remove the tree with `rm -r`, or purge it.
 
 **Test.** `removed_tree_keeps_moved_file_in_subtree.py`, an expected failure.
