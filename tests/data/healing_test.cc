@@ -40,6 +40,29 @@ TEST(HealingTest, ReturningServerIsBackfilled) {
   expect_replica_count(cluster, chunks, 3);
 }
 
+TEST(HealingTest, EmptyDiskIsFilledAlthoughOneMemberIsUnreachableFromIt) {
+  DataCluster cluster;
+  const auto chunks = cluster.write_chunks(20, 1000);
+  cluster.get_network().partition_hosts({"data-0"}, {"data-1"});
+  restart_with_empty_disk(cluster, 1);
+  EXPECT_TRUE(cluster.wait_until([&] { return get_chunk_count(cluster, 1) == 20; }));
+  expect_replica_count(cluster, chunks, 3);
+}
+
+TEST(HealingTest, ReplacedServerSendsAndKeepsItsChunksWhileOneMemberIsUnreachable) {
+  DataCluster cluster({.data_server_count = 4});
+  cluster.write_chunks(24, 1000);
+  const double stray_count = get_chunk_count(cluster, 0);
+  cluster.get_host(0).cut_power();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  for (size_t index = 1; index < 4; ++index) restart_with_empty_disk(cluster, index);
+  cluster.get_network().partition_hosts({"data-0"}, {"data-1"});
+  ASSERT_OK(cluster.restart_server(0));
+  EXPECT_TRUE(cluster.wait_until([&] { return get_chunk_count(cluster, 2) == stray_count; }));
+  cluster.get_world().advance_time(10s);
+  EXPECT_EQ(get_chunk_count(cluster, 0), stray_count);
+}
+
 TEST(HealingTest, BackfillCoversSeveralPagesAndUncommittedChunks) {
   DataCluster cluster;
   cluster.get_host(1).crash_processes();
@@ -433,6 +456,23 @@ TEST(ScrubTest, PassContinuesAfterRestartsAndStatusShowsItsAge) {
   const proto::DataServerStatus server = cluster.get_status().servers(0);
   EXPECT_GE(server.scrub_age_seconds(), 100);
   EXPECT_LE(server.scrub_age_seconds(), 230);
+}
+
+TEST(ScrubTest, TimeOfTheReadsDoesNotExtendThePass) {
+  DataCluster cluster({.server_options = {.scrub_interval = 20s}});
+  cluster.write_chunks(200, 1000);
+  cluster.get_disk(0).set_conditions({.operation_delay = {20ms, 20ms}});
+  const auto get_scrubbed_count = [&] {
+    return cluster.get_metrics(0).get_value("capfs_data_scrubbed_chunks_total");
+  };
+  const double initial_count = get_scrubbed_count();
+  cluster.get_world().advance_time(100s);
+  EXPECT_NEAR(get_scrubbed_count() - initial_count, 5 * 200, 20);
+}
+
+TEST(ScrubTest, DefaultRateCoversTenTerabytesInOneInterval) {
+  const DataServerOptions options;
+  EXPECT_GE(options.scrub_bytes_per_second * (options.scrub_interval / 1s), 10 * 1024 * kGiB);
 }
 
 TEST(ScrubTest, KnownDamageSurvivesARestart) {

@@ -172,6 +172,80 @@ TEST(MapPlannerTest, ReturningServerRegainsTheCopysetsThatAreNotBackfilledYet) {
   EXPECT_EQ(find_member(planned.map.copysets(0), 0), nullptr);
 }
 
+TEST(MapPlannerTest, ReportFromAnEarlierMembershipDoesNotKeepASpare) {
+  PlannedMap planned(4, 4);
+  for (ServerVerdict& verdict : planned.verdicts) verdict.complete_epochs.emplace(0, 1);
+  planned.verdicts[0] = {.state = State::kDown, .is_replaceable = true};
+  planned.apply_plan();
+  ASSERT_EQ(planned.count_copysets(0), 0);
+  planned.verdicts[0] = {.state = State::kUp, .boot_id = 2};
+  planned.apply_plan();
+  EXPECT_EQ(planned.count_copysets(0), 3);
+}
+
+TEST(MapPlannerTest, ServerThatReturnsBeforeAnyMemberIsCompleteRegainsItsPositionLaterAndKeepsIt) {
+  PlannedMap planned(4, 4);
+  planned.verdicts[0] = {.state = State::kDown, .is_replaceable = true};
+  planned.apply_plan();
+  const std::vector<ServerVerdict> complete_verdicts = planned.verdicts;
+  for (ServerVerdict& verdict : planned.verdicts) verdict.complete_epochs.clear();
+  planned.verdicts[0] = {.state = State::kUp, .boot_id = 2};
+  planned.apply_plan();
+  ASSERT_EQ(find_member(planned.map.copysets(0), 0), nullptr);
+  const ServerIndex spare = planned.map.copysets(0).members(0).server_index();
+
+  for (const size_t index : {1, 2, 3}) planned.verdicts[index] = complete_verdicts[index];
+  planned.apply_plan();
+  ++planned.verdicts[spare].boot_id;
+  planned.apply_plan();
+  const proto::CopysetMember* member = find_member(planned.map.copysets(0), 0);
+  ASSERT_NE(member, nullptr);
+  EXPECT_EQ(list_predecessors(*member), std::vector{spare});
+}
+
+TEST(MapPlannerTest, EachUnfilledSpareIsASourceUntilItIsAbandonedOrHasACompleteSuccessor) {
+  PlannedMap planned(7, 7);
+  const auto get_member = [&] { return planned.map.copysets(0).members(0); };
+  const auto get_predecessors = [&] {
+    const std::vector<ServerIndex> indexes = list_predecessors(get_member());
+    return ServerSet(indexes.begin(), indexes.end());
+  };
+  ServerSet expected_indexes;
+  while (expected_indexes.size() < 3) {
+    ASSERT_TRUE(expected_indexes.insert(get_member().server_index()).second);
+    planned.verdicts[get_member().server_index()] = {.state = State::kDown, .is_replaceable = true};
+    planned.apply_plan();
+    EXPECT_EQ(get_predecessors(), expected_indexes);
+  }
+  const ServerIndex abandoned_index = get_member().former_spare_indexes(0);
+  planned.verdicts[abandoned_index].is_abandoned = true;
+  planned.apply_plan();
+  expected_indexes.erase(abandoned_index);
+  EXPECT_EQ(get_predecessors(), expected_indexes);
+
+  planned.verdicts[get_member().server_index()].complete_epochs[0] = get_member().join_epoch();
+  planned.apply_plan();
+  EXPECT_EQ(get_predecessors(), ServerSet());
+}
+
+TEST(MapPlannerTest, AddedServersGetAnOverflowCopysetOnceTheyAreUpAlthoughAMemberIsDown) {
+  PlannedMap planned(3, 3);
+  for (ServerVerdict& verdict : planned.verdicts) verdict.is_full = true;
+  planned.verdicts[0] = {.state = State::kDown};
+  for (const uint16_t index : {3, 4, 5, 6}) {
+    const std::string name = fmt::format("data-{}", index);
+    planned.config.data_servers.push_back({name, {"host", index}, name});
+  }
+  ++planned.config.rebalance_generation;
+  const int copyset_count = planned.map.copysets_size();
+  planned.apply_plan();
+  planned.verdicts.push_back({.state = State::kDown});  // data-3 never starts.
+  planned.verdicts.resize(7, {.state = State::kUp, .boot_id = 1});
+  planned.apply_plan();
+  ASSERT_EQ(planned.map.copysets_size(), copyset_count + 1);
+  EXPECT_EQ(get_member_set(planned.map.copysets(copyset_count)), (ServerSet{4, 5, 6}));
+}
+
 TEST(MapPlannerTest, PossibleLastCopyIsReplacedOnlyOnceItIsAbandoned) {
   PlannedMap planned(4, 4);
   for (ServerVerdict& verdict : planned.verdicts) verdict.complete_epochs.clear();
@@ -256,7 +330,12 @@ TEST(MapPlannerTest, InvalidMapsAreRefused) {
     map.mutable_copysets(0)->mutable_members(0)->set_server_index(server_index);
     EXPECT_ERROR(validate_cluster_map(map, "test"), ErrorCode::kCorrupt);
   }
-  map.set_format_version(2);
+  map.mutable_copysets(0)->mutable_members(0)->set_server_index(0);
+  map.set_format_version(1);
+  EXPECT_OK(validate_cluster_map(map, "test"));
+  map.mutable_copysets(0)->mutable_members(0)->add_former_spare_indexes(3);
+  EXPECT_ERROR(validate_cluster_map(map, "test"), ErrorCode::kCorrupt);
+  map.set_format_version(kClusterMapFormatVersion + 1);
   EXPECT_ERROR(validate_cluster_map(map, "test"), ErrorCode::kNotSupported);
 }
 

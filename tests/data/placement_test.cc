@@ -1,4 +1,5 @@
 #include "data/data_cluster.h"
+#include "metadata/cluster_map/map_planner.h"
 
 namespace capfs {
 namespace {
@@ -50,6 +51,33 @@ TEST(PlacementTest, FullServerThatIsAloneInItsDomainRefusesNoWrite) {
     EXPECT_EQ(cluster.count_replicas(chunk), 3);
   }
   EXPECT_TRUE(cluster.get_status().is_writable());
+}
+
+TEST(PlacementTest, WriteWaitsForTheOverflowCopysetIfTheMapLacksTheFullServers) {
+  DataCluster cluster({.data_server_count = 12, .server_options = {.reserved_bytes = 0}});
+  const proto::ClusterMap map = cluster.get_map();
+  const ServerSet large_indexes{0, 1, 3};
+  for (const proto::Copyset& copyset : map.copysets())
+    ASSERT_NE(get_member_set(copyset), large_indexes);
+  for (ServerIndex index = 0; index < 12; ++index) {
+    if (!large_indexes.contains(index)) set_capacity(cluster, index, kMaxChunkSize + kMiB);
+  }
+  cluster.get_world().advance_time(2s);
+  for (int count = 0; count < 200; ++count) ASSERT_OK(cluster.write_chunk(kChunkSize));
+  EXPECT_GT(cluster.get_map().copysets_size(), map.copysets_size());
+}
+
+TEST(PlacementTest, StatusCountsTheCopysetsForWhichNoDestinationHasRoom) {
+  DataCluster cluster({.data_server_count = 4, .server_options = {.reserved_bytes = 0}});
+  set_capacity(cluster, 3, 100 * kKiB);
+  cluster.get_world().advance_time(2s);
+  EXPECT_EQ(cluster.get_status().servers(0).unmovable_copyset_count(), 0);
+  // The two copysets without server 3 get all chunks.
+  cluster.write_chunks(16, kChunkSize);
+  const proto::GetDataStatusResponse status = cluster.get_status();
+  EXPECT_EQ(status.servers(0).unmovable_copyset_count(), 2);
+  EXPECT_GE(status.servers(0).max_unmovable_copyset_bytes(), 8 * kChunkSize);
+  EXPECT_EQ(status.servers(3).unmovable_copyset_count(), 0);
 }
 
 TEST(ReplacementDelayTest, DeadServerIsReplacedAfterTenMinutes) {

@@ -72,6 +72,24 @@ TEST_F(SlowServerTest, SlowDiskExcludesItsServer) {
   EXPECT_TRUE(wait_until_excluded(1, 20s));
 }
 
+TEST_F(SlowServerTest, SlowDiskThatServesManyReadsExcludesItsServer) {
+  const WrittenChunk chunk = cluster.write_chunks(1, kMiB).at(0);
+  for (const size_t index : {0, 1, 2}) {
+    const Duration delay = index == 1 ? 400ms : 40ms;
+    cluster.get_disk(index).set_conditions({.operation_delay = {delay, delay}});
+  }
+  start_writes(20s, /*writer_count=*/1, /*pause=*/0s);
+  proto::ReadChunkRequest request;
+  *request.mutable_chunk() = chunk.reference;
+  request.set_end_block(get_block_count(chunk.reference.size()));
+  EXPECT_TRUE(cluster.wait_until(
+      [&] {
+        EXPECT_OK(cluster.call_server<proto::ReadChunkResponse>(1, request));
+        return cluster.get_status().servers(1).is_slow();
+      },
+      20s));
+}
+
 TEST_F(SlowServerTest, BottleneckOfASaturatedClusterIsNotExcluded) {
   set_rate(0, 2 * kMiB);
   set_rate(1, 6 * kMiB);

@@ -72,6 +72,26 @@ TEST(MemberSelectionTest, AnsweringReplacedServerIsRetainedOnlyWithChunks) {
   }
 }
 
+TEST(MemberSelectionTest, FormerSparesThatMayHaveChunksAreRestored) {
+  proto::RestoreClusterMapRequest request;
+  proto::ClusterMap saved_map;
+  saved_map.set_format_version(kClusterMapFormatVersion);
+  for (const char* name : {"data-0", "data-1", "data-2", "data-3"})
+    saved_map.add_servers()->set_name(name);
+  const proto::ClusterMap map = saved_map;
+  proto::CopysetMember& successor = *saved_map.add_copysets()->add_members();
+  for (const ServerIndex index : {1, 2, 3}) successor.add_former_spare_indexes(index);
+  const std::vector<DataServerInventory> inventories{
+      {.server = {.name = "data-0"}, .has_answered = true, .copyset_bytes = {1}},
+      {.server = {.name = "data-1"}},
+      {.server = {.name = "data-2"}, .has_answered = true},
+      {.server = {.name = "data-3"}, .has_answered = true, .copyset_bytes = {1}}};
+  *request.mutable_map() = select_restored_members(saved_map, inventories).value();
+  const auto member = plan_restored_map(map, request).value().copysets(0).members(0);
+  EXPECT_FALSE(member.has_replaced_server_index());
+  EXPECT_EQ(list_predecessors(member), (std::vector<ServerIndex>{1, 3}));
+}
+
 TEST(MemberSelectionTest, RestoreThatWouldDropAReplacedServerIsRefused) {
   proto::ClusterMap saved_map;
   for (const char* name : {"data-0", "data-1", "data-2"}) saved_map.add_servers()->set_name(name);

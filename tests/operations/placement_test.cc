@@ -91,6 +91,11 @@ TEST(TopologyChangeTest, RefusalsNameTheCause) {
   data.add_servers()->set_name("data-1");
   data.mutable_servers(0)->set_stored_bytes(1);
   EXPECT_THAT(get_refusal(request), testing::HasSubstr("0 bytes free"));
+  data.mutable_servers(0)->set_stored_bytes(0);
+  data.mutable_servers(0)->set_unmovable_copyset_count(2);
+  EXPECT_EQ(get_refusal(request), "") << "a server that is down can be drained";
+  data.mutable_servers(0)->set_state(proto::DataServerStatus::STATE_UP);
+  EXPECT_THAT(get_refusal(request), testing::HasSubstr("room for 2 copysets of data-1"));
 
   ServerConfig server{"data-9", {"metadata-0", 7000}, "rack"};
   *request.mutable_add_server()->mutable_server() = encode_server(server);

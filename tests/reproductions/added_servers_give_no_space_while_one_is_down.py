@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB623
 # Slow: it repeats the write for 60 s
 """F22: writes succeed while three data servers in different failure domains have room.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB679
 """O17, O18, O40: a drain is refused if the space does not suffice, and `progress` names what blocks a move.
 
 One of three data servers is replaced by a server with a smaller disk. The other two have much free space, but are

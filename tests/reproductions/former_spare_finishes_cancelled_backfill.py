@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB621 (race)
 # Slow: it waits 60 s for the recovery
 """F16: replication is full within 60 s after the faults stop.
 

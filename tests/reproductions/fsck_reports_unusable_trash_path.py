@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB678
 """O7, O24: step 5 of "Restore the metadata" removes the files that `capfs fsck` reports with missing chunks.
 
 A tree was in the trash at the backup, and was purged before the restore. Another file, under a trash retention, was

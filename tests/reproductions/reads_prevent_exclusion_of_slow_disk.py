@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB625 (race)
 """F19: a slow data server is excluded after 4 to 9 s.
 
 Each sync of data-0 takes 2 s, and those of the others 3 ms. Four jobs write and sync files of 16 KiB, while another mount

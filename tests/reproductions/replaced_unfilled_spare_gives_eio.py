@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB541
 # Variant: CASE=write
 # Slow: it waits for the replacement delay
 """A read waits for a server that is down and has the last intact copy of a chunk, also if it was an unfilled spare (KB541).

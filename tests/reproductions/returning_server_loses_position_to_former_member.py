@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB622
 # Slow: it waits for a whole recovery
 """F21: a server that returns before its spare is backfilled regains its position.
 

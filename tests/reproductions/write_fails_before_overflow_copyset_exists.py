@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB624 (race)
 """F22: writes succeed while three data servers in different failure domains have room. No fault is injected.
 
 Of seven data servers, three that share no copyset have 500 MiB of space, one has 120 MiB, and three have 24 MiB. One job

@@ -52,8 +52,8 @@ Task<Result<ChunkSlice>> read_from_server(OperationContext* context, TransferWin
 std::vector<proto::CopysetMember> list_sources(const proto::Copyset& copyset) {
   std::vector<proto::CopysetMember> sources(copyset.members().begin(), copyset.members().end());
   for (const proto::CopysetMember& member : copyset.members()) {
-    if (member.has_replaced_server_index())
-      sources.emplace_back().set_server_index(member.replaced_server_index());
+    for (const ServerIndex index : list_predecessors(member))
+      sources.emplace_back().set_server_index(index);
   }
   return sources;
 }

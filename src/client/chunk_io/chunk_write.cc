@@ -9,6 +9,12 @@ namespace capfs {
 namespace {
 
 constexpr Duration kRefusalLifetime = 3s;
+// The retries of a write whose refusals the map does not confirm. Together they outlast several
+// heartbeats.
+constexpr Duration kMinUnconfirmedNoSpaceDelay = 100ms;
+constexpr Duration kMaxUnconfirmedNoSpaceDelay = 1600ms;
+// A map that was current this recently can confirm a lack of space.
+constexpr Duration kMaxFullMapAge = 1s;
 constexpr uint32_t kSourceBytesPerCall = 256 * kKiB;
 
 std::vector<ServerIndex> list_active_servers(const proto::Copyset& copyset) {
@@ -306,6 +312,18 @@ class ChunkWrite final : public ChunkOperation<proto::ChunkReference> {
   TimePoint refusal_expiry_time_;
 };
 
+// True if each copyset has a full member in a recent map. The map that first calls the last one
+// full also has the overflow copyset, if enough servers have room.
+Task<bool> confirm_lack_of_space(OperationContext* context) {
+  if (context->map_fetcher.get_confirmation_time() < context->loop.get_time() - kMaxFullMapAge) {
+    // Without the root shard, the cached map decides.
+    std::ignore = co_await context->map_fetcher.fetch_current_map();
+  }
+  const proto::ClusterMap& map = *context->caller.get_map();
+  co_return std::ranges::all_of(
+      map.copysets(), [&](const proto::Copyset& copyset) { return has_full_member(map, copyset); });
+}
+
 }  // namespace
 
 Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* context,
@@ -315,8 +333,15 @@ Task<Result<proto::ChunkReference>> write_to_any_copyset(OperationContext* conte
   TransferWindow& window = context->get_window(transfer_class);
   TaskScope admission;
   co_await window.admit_transfer(chunk.chunk_size - chunk.get_saved_bytes(), &admission);
-  co_return co_await ChunkWrite(*context, window, std::move(chunk), std::move(allocate_id))
-      .run_attempts();
+  // A server refuses chunks before its heartbeat has reported that it is full.
+  for (Duration delay = kMinUnconfirmedNoSpaceDelay;; delay *= 2) {
+    Result<proto::ChunkReference> reference =
+        co_await ChunkWrite(*context, window, chunk, allocate_id).run_attempts();
+    if (!has_error(reference, ErrorCode::kNoSpace) || delay > kMaxUnconfirmedNoSpaceDelay)
+      co_return reference;
+    if (co_await confirm_lack_of_space(context)) co_return reference;
+    co_await sleep_for(context->loop, delay);
+  }
 }
 
 Task<Result<proto::ChunkReference>> write_recipe_to_any_copyset(

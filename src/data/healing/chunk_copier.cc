@@ -46,6 +46,11 @@ Task<> ChunkCopier::copy_until_empty(std::vector<ChunkKey>* keys, Result<Failure
 }
 
 Task<Result<void>> ChunkCopier::copy_chunk(ChunkKey key) {
+  // A former member would delete the copy again.
+  if (context_.find_own_membership(key.copyset_id) == nullptr) {
+    co_return make_error(ErrorCode::kStaleEpoch, "this server is no active member of copyset_id={}",
+                         key.copyset_id);
+  }
   if (context_.store.get_space(WritePurpose::kRepair).available_bytes < kMaxChunkSize) {
     co_return make_error(ErrorCode::kNoSpace, "the disk has no room for chunk={}", key.format());
   }

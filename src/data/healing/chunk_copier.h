@@ -34,7 +34,8 @@ class ChunkCopier {
   explicit ChunkCopier(ServerContext& context);
 
   // Copies those of `keys` that have no intact copy here. Their copysets must be in the map. Fails
-  // if a member is unreachable or the disk refuses a chunk; the caller then tries later.
+  // if a member is unreachable, the disk refuses a chunk, or this server is no active member; the
+  // caller then tries later.
   Task<Result<Failures>> copy_chunks(std::vector<ChunkKey> keys);
 
  private:

@@ -25,12 +25,13 @@ Duration increase_retry_delay(Duration delay) {
 
 Reconciler::Reconciler(ServerContext& context, ShardQueries& queries)
     : context_(context), queries_(queries), copier_(context), pass_requested_(context.loop) {
-  tasks_.spawn(run_reconciliation());
+  tasks_.spawn(run_reconciliation(/*handles_backfills=*/false));
+  tasks_.spawn(run_reconciliation(/*handles_backfills=*/true));
   tasks_.spawn(run_damage_repair());
 }
 
 void Reconciler::request_pass() {
-  is_pass_requested_ = true;
+  ++pass_request_count_;
   pass_requested_.notify_all();
 }
 
@@ -72,16 +73,27 @@ void Reconciler::append_reports(proto::HeartbeatResponse& response) const {
   }
 }
 
-Task<> Reconciler::run_reconciliation() {
-  while (true) {
-    while (!std::exchange(is_pass_requested_, false)) co_await pass_requested_.wait();
+bool Reconciler::needs_backfill(CopysetId copyset_id) const {
+  const proto::CopysetMember* member = context_.find_own_membership(copyset_id);
+  return member != nullptr &&
+         (member->has_replaced_server_index() || member->has_source_server_index());
+}
+
+Task<> Reconciler::run_reconciliation(bool handles_backfills) {
+  for (uint64_t handled_count = 0;;) {
+    while (handled_count == pass_request_count_) co_await pass_requested_.wait();
+    handled_count = pass_request_count_;
     for (int copyset_id = 0; copyset_id < context_.caller.get_map()->copysets_size();
          ++copyset_id) {
-      if (!needs_reconciliation(copyset_id)) continue;
+      if (!needs_reconciliation(copyset_id) || needs_backfill(copyset_id) != handles_backfills ||
+          !reconciling_ids_.insert(copyset_id).second) {
+        continue;
+      }
       if (const Result<void> result = co_await reconcile_copyset(copyset_id); !result) {
         spdlog::debug("reconciliation of copyset_id={} will be repeated: {}", copyset_id,
                       result.error().message);
       }
+      reconciling_ids_.erase(copyset_id);
     }
   }
 }
@@ -99,12 +111,24 @@ Task<Result<void>> Reconciler::reconcile_copyset(CopysetId copyset_id) {
 
   uint64_t lost_count = 0;
   bool lacks_sources = !was_covered;
+  Result<void> listing_result;
   for (const ServerIndex peer : context_.list_active_peers(copyset_id)) {
-    CAPFS_CO_ASSIGN_OR_RETURN(const Listing listing,
-                              co_await copy_from_member(copyset_id, epoch, peer));
-    lost_count = std::max(lost_count, listing.damaged_count);
-    if (listing.has_all_writes) lacks_sources = false;
+    const Result<Listing> listing = co_await copy_from_member(copyset_id, epoch, peer);
+    // A member that only this server cannot reach stays active. The others still supply chunks.
+    if (!listing) {
+      listing_result = tl::unexpected(listing.error());
+      continue;
+    }
+    // The copies come from the members that are active now. If `peer` is no longer among them, an
+    // absent chunk need not be garbage.
+    if (listing->has_absent_chunk && context_.get_epoch(copyset_id) != progress.copyset_epoch) {
+      co_return make_error(ErrorCode::kStaleEpoch, "epoch={} ended during the listing",
+                           progress.copyset_epoch);
+    }
+    lost_count = std::max(lost_count, listing->damaged_count);
+    if (listing->has_all_writes) lacks_sources = false;
   }
+  CAPFS_CO_RETURN_IF_ERROR(listing_result);
   if (lacks_sources) lacks_sources = !co_await check_other_servers(map, copyset_id);
   // The shards list only committed chunks, so their lists replace the missing sources only once the
   // clients have committed or dropped what those may have acknowledged.
@@ -162,13 +186,13 @@ Task<bool> Reconciler::check_other_servers(ClusterMapPointer map, CopysetId copy
   const proto::Copyset& copyset = *find_copyset(*map, copyset_id);
   for (const proto::CopysetMember& member : copyset.members()) {
     if (!is_active(member) && map->servers(member.server_index()).boot_id() != 0) co_return false;
-    if (!member.has_replaced_server_index()) continue;
-    const ServerIndex replaced_index = member.replaced_server_index();
-    if (replaced_index == context_.own_index) continue;
-    if (!map->servers(replaced_index).is_up()) co_return false;
-    // That server sends the chunks that the members lack.
-    const auto listing = co_await copy_from_member(copyset_id, copyset.epoch(), replaced_index);
-    if (!listing || listing->has_absent_chunk) co_return false;
+    for (const ServerIndex replaced_index : list_predecessors(member)) {
+      if (replaced_index == context_.own_index) continue;
+      if (!map->servers(replaced_index).is_up()) co_return false;
+      // That server sends the chunks that the members lack.
+      const auto listing = co_await copy_from_member(copyset_id, copyset.epoch(), replaced_index);
+      if (!listing || listing->has_absent_chunk) co_return false;
+    }
   }
   co_return true;
 }

@@ -44,7 +44,10 @@ class Reconciler {
   };
 
   bool needs_reconciliation(CopysetId copyset_id) const;
-  Task<> run_reconciliation();
+  // True if this server has joined the copyset as a spare, or as the destination of a move.
+  bool needs_backfill(CopysetId copyset_id) const;
+  // Reconciles one copyset at a time. A backfill can take hours, so those have a task of their own.
+  Task<> run_reconciliation(bool handles_backfills);
   Task<Result<void>> reconcile_copyset(CopysetId copyset_id);
   // True if a client may still commit a chunk that it sends under a map below `map_version`.
   Task<Result<bool>> query_older_chunks(uint64_t map_version);
@@ -62,7 +65,8 @@ class Reconciler {
   ChunkCopier copier_;
   std::map<CopysetId, CopysetProgress> progress_;
   std::set<ChunkKey> unrepairable_keys_;
-  bool is_pass_requested_ = false;
+  std::set<CopysetId> reconciling_ids_;
+  uint64_t pass_request_count_ = 0;
   Condition pass_requested_;
   TaskScope tasks_;
 };

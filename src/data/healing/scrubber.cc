@@ -55,15 +55,21 @@ Task<> run_scrubber(ServerContext* context, Disk* disk) {
   // The pace is in chunks. In bytes, one large chunk that is deleted afterwards would stall the
   // scrub of the small remainder for longer than the interval.
   double due_chunk_count = 0;
-  while (true) {
-    co_await sleep_for(context->loop, kScrubStep);
-    const size_t chunk_count = std::max(pass_chunk_count, store.get_chunk_count());
+  for (TimePoint step_time = context->loop.get_time();;) {
+    // The reads of a step are part of its duration.
+    co_await sleep_for(context->loop,
+                       std::max(step_time + kScrubStep - context->loop.get_time(), 0ns));
+    const Seconds elapsed = context->loop.get_time() - step_time;
+    step_time = context->loop.get_time();
+    const auto chunk_count =
+        static_cast<double>(std::max(pass_chunk_count, store.get_chunk_count()));
+    // A step that is cut short, as in a range of large chunks, leaves its rest to the later ones.
     due_chunk_count =
-        std::min(due_chunk_count, 0.0) +
-        (static_cast<double>(chunk_count) * (Seconds(kScrubStep) / options.scrub_interval));
+        std::min(due_chunk_count + (chunk_count * (elapsed / options.scrub_interval)), chunk_count);
     const uint64_t max_step_bytes = options.scrub_bytes_per_second * (kScrubStep / 1s);
-    for (uint64_t step_bytes = 0;
-         due_chunk_count > 0 && step_bytes < max_step_bytes && store.get_chunk_count() != 0;) {
+    for (uint64_t step_bytes = 0; due_chunk_count > 0 && step_bytes < max_step_bytes &&
+                                  store.get_chunk_count() != 0 &&
+                                  context->loop.get_time() < step_time + kScrubStep;) {
       has_unsaved_progress = true;
       const std::optional<ChunkKey> key = store.find_next_key(cursor, pass_position);
       if (!key) {
@@ -82,7 +88,7 @@ Task<> run_scrubber(ServerContext* context, Disk* disk) {
       --due_chunk_count;
       const Result<ChunkSlice> chunk = co_await store.scrub_chunk(*key);
       scrubbed_count.Increment();
-      if (chunk) step_bytes += chunk->chunk_size;
+      if (chunk) step_bytes += chunk->get_payload().bytes.size();
     }
     if (context->loop.get_time() >= next_save_time && std::exchange(has_unsaved_progress, false)) {
       co_await save_state(context, disk, cursor);

@@ -53,6 +53,8 @@ Task<Result<void>> transfer_copyset(ServerContext* context, ShardQueries* querie
     co_return {};
   }
   const std::vector<ServerIndex> members = context->list_active_peers(copyset_id);
+  // The other members still get the chunks, but none is deleted here.
+  std::set<ServerIndex> unreachable_members;
 
   for (ChunkKey cursor{copyset_id};;) {
     const std::vector<ChunkKey> keys = context->store.list_keys(cursor, kMaxListedChunks);
@@ -64,13 +66,19 @@ Task<Result<void>> transfer_copyset(ServerContext* context, ShardQueries* querie
     append_chunk_ids(keys, *request.mutable_chunk_ids());
     std::set<ChunkKey> retained_keys;
     for (const ServerIndex member : members) {
-      CAPFS_CO_ASSIGN_OR_RETURN(const auto missing_keys,
-                                co_await complete_member(context, queries, member, request));
-      retained_keys.insert(missing_keys.begin(), missing_keys.end());
+      if (unreachable_members.contains(member)) continue;
+      const auto missing_keys = co_await complete_member(context, queries, member, request);
+      if (has_error(missing_keys, ErrorCode::kUnavailable) ||
+          has_error(missing_keys, ErrorCode::kTimeout)) {
+        unreachable_members.insert(member);
+        continue;
+      }
+      CAPFS_CO_RETURN_IF_ERROR(missing_keys);
+      retained_keys.insert(missing_keys->begin(), missing_keys->end());
     }
     // In a later epoch this server may be a member again, and count these chunks as its replica.
     if (context->get_epoch(copyset_id) != copyset->epoch()) co_return {};
-    if (is_degraded(*copyset)) continue;
+    if (is_degraded(*copyset) || !unreachable_members.empty()) continue;
     for (const ChunkKey& key : keys) {
       if (!retained_keys.contains(key)) context->store.remove_chunk(key);
     }

@@ -263,7 +263,9 @@ Task<Result<ChunkSlice>> ChunkStore::read_chunk(ChunkKey key, std::optional<Bloc
         });
     if (slice) {
       if (range.contains(all_blocks)) clear_damage(key);
-      read_bytes_.Increment(static_cast<double>(slice->get_payload().bytes.size()));
+      const size_t byte_count = slice->get_payload().bytes.size();
+      read_bytes_.Increment(static_cast<double>(byte_count));
+      if (!writer_.has_slow_appends()) transferred_read_bytes_ += byte_count;
       co_return slice;
     }
     stored = index_.find(key);

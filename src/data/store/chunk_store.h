@@ -60,9 +60,10 @@ class ChunkStore {
   const std::set<ChunkKey>& get_damaged_keys() const { return damaged_keys_; }
   size_t get_chunk_count() const { return index_.size(); }
   uint64_t get_stored_bytes() const { return stored_bytes_; }
-  // The chunk bytes that were written or read since the start.
+  // The chunk bytes that were written or read since the start. It omits the reads that cannot
+  // explain a late write: those of the scrub, and those while the appends themselves are slow.
   uint64_t get_transferred_bytes() const {
-    return static_cast<uint64_t>(written_bytes_.Value() + read_bytes_.Value());
+    return static_cast<uint64_t>(written_bytes_.Value()) + transferred_read_bytes_;
   }
   uint64_t get_copyset_bytes(CopysetId copyset_id) const {
     const auto entry = copyset_bytes_.find(copyset_id);
@@ -111,6 +112,7 @@ class ChunkStore {
   Condition append_finished_;
   uint64_t stored_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
+  uint64_t transferred_read_bytes_ = 0;
   absl::btree_map<CopysetId, uint64_t> copyset_bytes_;
   uint64_t late_segment_count_ = 0;
   std::function<void(const ChunkKey&)> insertion_handler_;

@@ -12,6 +12,8 @@ constexpr uint64_t kMaxBatchBytes = 8 * kMiB;
 constexpr uint64_t kHeaderUpdateBytes = 16 * kMiB;
 constexpr size_t kMaxReleaseJobCount = 2;
 constexpr Duration kReleaseRetryDelay = 1s;
+// Half of the latency at which a primary calls a member late: an append may wait for two batches.
+constexpr Duration kMinSlowBatchDuration = 250ms;
 
 uint32_t get_allocated_size(const ChunkSlice& chunk) {
   return RecordLocation::describe_chunk(chunk).get_allocated_size();
@@ -52,6 +54,14 @@ DiskSpace SegmentWriter::get_space() const {
 bool SegmentWriter::is_failing() const {
   return monitor_.is_failing() || std::ranges::any_of(streams_, [&](const Stream& stream) {
            return stream.batch_start_time && monitor_.is_stuck(*stream.batch_start_time);
+         });
+}
+
+bool SegmentWriter::has_slow_appends() const {
+  return last_batch_duration_ >= kMinSlowBatchDuration ||
+         std::ranges::any_of(streams_, [&](const Stream& stream) {
+           return stream.batch_start_time &&
+                  loop_.get_time() - *stream.batch_start_time >= kMinSlowBatchDuration;
          });
 }
 
@@ -132,6 +142,7 @@ Task<> SegmentWriter::write_batch(Stream* stream) {
       });
 
   segment.is_busy = false;
+  last_batch_duration_ = loop_.get_time() - *stream->batch_start_time;
   stream->batch_start_time.reset();
   const uint64_t batch_bytes = segment.next_offset - start_offset;
   unfinished_bytes_ -= batch_bytes;

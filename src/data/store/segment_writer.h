@@ -49,6 +49,8 @@ class SegmentWriter {
   void request_probe() { monitor_.request_probe(); }
   // True if the DiskMonitor says so, or if an append is stuck.
   bool is_failing() const;
+  // True if the last group commit was slow, or a running one already is.
+  bool has_slow_appends() const;
   AppendPosition get_append_position() const;
 
  private:
@@ -87,6 +89,7 @@ class SegmentWriter {
   std::array<Stream, kStreamCount> streams_;
   std::deque<Append> appends_;
   uint64_t unfinished_bytes_ = 0;
+  Duration last_batch_duration_{};
   std::set<SegmentId> releasable_segment_ids_;
   SegmentId last_released_segment_id_ = 0;
   size_t release_job_count_ = 0;

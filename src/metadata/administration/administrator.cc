@@ -25,6 +25,11 @@ void add_data_progress(const ClusterConfig& config, const proto::GetDataStatusRe
     if (server == config.data_servers.end()) continue;
     if (!server->is_active()) {
       if (!status.is_drained()) progress.draining_servers.push_back(status);
+      if (status.unmovable_copyset_count() > 0) {
+        progress.obstacles.push_back(fmt::format(
+            "no destination has room for {} copysets of {}, the largest of {} bytes",
+            status.unmovable_copyset_count(), status.name(), status.max_unmovable_copyset_bytes()));
+      }
     } else if (status.state() == proto::DataServerStatus::STATE_DOWN || status.is_full()) {
       progress.obstacles.push_back(
           fmt::format("{} is {}", status.name(), status.is_full() ? "full" : "down"));

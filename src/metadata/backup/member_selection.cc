@@ -88,6 +88,27 @@ bool retain_replaced_servers(const proto::Copyset& listed_copyset, const ServerS
   return true;
 }
 
+// The same for the former spares, of which a member can name any number.
+void retain_former_spares(const proto::Copyset& listed_copyset, const ServerSet& silent_servers,
+                          const BytesByServer& holders, proto::Copyset& copyset) {
+  ServerSet named_servers = get_member_set(copyset);
+  for (const proto::CopysetMember& member : copyset.members()) {
+    if (member.has_replaced_server_index()) named_servers.insert(member.replaced_server_index());
+  }
+  for (const proto::CopysetMember& listed_member : listed_copyset.members()) {
+    auto& members = *copyset.mutable_members();
+    auto successor = std::ranges::find(members, listed_member.server_index(),
+                                       &proto::CopysetMember::server_index);
+    if (successor == members.end()) successor = members.begin();
+    for (const ServerIndex index : listed_member.former_spare_indexes()) {
+      if ((silent_servers.contains(index) || holders.contains(index)) &&
+          named_servers.insert(index).second) {
+        successor->add_former_spare_indexes(index);
+      }
+    }
+  }
+}
+
 tl::unexpected<Error> make_silent_servers_error(const proto::ClusterMap& map, CopysetId copyset_id,
                                                 const ServerSet& silent_servers) {
   std::vector<std::string> names;
@@ -129,6 +150,7 @@ Result<proto::ClusterMap> select_restored_members(
     if (!retain_replaced_servers(listed_copyset, silent_servers, holders[copyset_id], copyset)) {
       return make_silent_servers_error(map, copyset_id, silent_servers);
     }
+    retain_former_spares(listed_copyset, silent_servers, holders[copyset_id], copyset);
     *(copyset_id < listed_count ? map.mutable_copysets(copyset_id) : map.add_copysets()) =
         std::move(copyset);
   }

@@ -123,8 +123,7 @@ class CopysetMover {
   bool can_move(CopysetId copyset_id, std::optional<ServerIndex> source) const {
     const proto::Copyset& copyset = map_.copysets(copyset_id);
     return find_incoming_member(copyset) == nullptr && is_writable(copyset) &&
-           std::ranges::none_of(copyset.members(),
-                                &proto::CopysetMember::has_replaced_server_index) &&
+           std::ranges::none_of(copyset.members(), has_predecessors) &&
            is_complete_without(copyset_id, source);
   }
 

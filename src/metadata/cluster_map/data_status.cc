@@ -79,6 +79,38 @@ CopysetHealth assess_copyset(const proto::Copyset& copyset, CopysetId copyset_id
   return health;
 }
 
+// True if each server that a drain of `source` could select for the copyset is up and lacks room
+// for `copyset_bytes`. A drain selects only among the servers in the best failure domains.
+bool lacks_destination(const proto::ClusterMap& map, HeartbeatResponses responses,
+                       const proto::Copyset& copyset, ServerIndex source, uint64_t copyset_bytes) {
+  ServerSet others = get_member_set(copyset);
+  others.erase(source);
+  std::optional<std::pair<int, bool>> best;
+  for (int index = 0; index < map.servers_size(); ++index) {
+    if (!is_in_service(map.servers(index)) || find_member(copyset, index) != nullptr) continue;
+    const proto::HeartbeatResponse* response = responses[index];
+    const bool lacks_room =
+        response != nullptr &&
+        response->available_bytes() + response->retained_garbage_bytes() <= copyset_bytes;
+    const std::pair cost{count_same_domain(map, index, others), lacks_room};
+    if (cost == std::pair{0, false}) return false;
+    best = std::min(best.value_or(cost), cost);
+  }
+  return best && best->second;
+}
+
+void count_unmovable_copyset(const proto::ClusterMap& map, HeartbeatResponses responses,
+                             const proto::Copyset& copyset, uint64_t copyset_bytes,
+                             proto::GetDataStatusResponse& status) {
+  for (const ServerIndex source : get_member_set(copyset)) {
+    if (!lacks_destination(map, responses, copyset, source, copyset_bytes)) continue;
+    proto::DataServerStatus& server = *status.mutable_servers(static_cast<int>(source));
+    server.set_unmovable_copyset_count(server.unmovable_copyset_count() + 1);
+    server.set_max_unmovable_copyset_bytes(
+        std::max(server.max_unmovable_copyset_bytes(), copyset_bytes));
+  }
+}
+
 void count_moves(const proto::ClusterMap& map, HeartbeatResponses responses,
                  proto::GetDataStatusResponse& status) {
   std::vector<uint32_t> copyset_counts(map.servers_size());
@@ -87,14 +119,17 @@ void count_moves(const proto::ClusterMap& map, HeartbeatResponses responses,
     uint64_t copied_bytes = 0;
     for (const proto::CopysetMember& member : map.copysets(copyset_id).members()) {
       ++copyset_counts[member.server_index()];
-      if (member.has_replaced_server_index()) ++copyset_counts[member.replaced_server_index()];
+      for (const ServerIndex index : list_predecessors(member)) ++copyset_counts[index];
       const proto::HeartbeatResponse* response = responses[member.server_index()];
       const uint64_t bytes =
           response == nullptr ? 0 : find_report(*response, copyset_id).stored_bytes();
       size = std::max(size, bytes);
       if (member.has_source_server_index()) copied_bytes = bytes;
     }
-    if (find_incoming_member(map.copysets(copyset_id)) == nullptr) continue;
+    if (find_incoming_member(map.copysets(copyset_id)) == nullptr) {
+      count_unmovable_copyset(map, responses, map.copysets(copyset_id), size, status);
+      continue;
+    }
     status.set_moving_copyset_count(status.moving_copyset_count() + 1);
     status.set_remaining_move_bytes(status.remaining_move_bytes() + size - copied_bytes);
   }

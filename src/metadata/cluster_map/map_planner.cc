@@ -16,6 +16,12 @@ namespace {
 constexpr int kCopysetsPerServer = 6;
 constexpr int kMaxCopysetsPerServer = 32;
 
+void erase_predecessor(proto::CopysetMember& member, ServerIndex server_index) {
+  if (member.replaced_server_index() == server_index) member.clear_replaced_server_index();
+  auto& indexes = *member.mutable_former_spare_indexes();
+  indexes.erase(std::remove(indexes.begin(), indexes.end(), server_index), indexes.end());
+}
+
 // Builds the next map from a copy of the current one.
 class MapBuilder {
  public:
@@ -67,7 +73,28 @@ class MapBuilder {
     for (const CopysetId copyset_id : copysets_by_server_[server_index]) {
       assign_member(copyset_id, server_index, server_index);
     }
-    if (is_up && is_in_service(server)) undo_replacements(server_index);
+  }
+
+  // A server that only rebooted still has most of its chunks, so it is the cheaper member to fill.
+  // Its spare becomes a former spare, which has no claim to the position.
+  void undo_replacements() {
+    for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
+      const proto::Copyset& copyset = map_.copysets(copyset_id);
+      for (const proto::CopysetMember& member : copyset.members()) {
+        if (!member.has_replaced_server_index()) continue;
+        const ServerIndex server_index = member.replaced_server_index();
+        const ServerIndex spare = member.server_index();
+        if (verdicts_[server_index].state != ServerVerdict::State::kUp ||
+            !is_in_service(map_.servers(server_index)) ||
+            verdicts_[spare].state == ServerVerdict::State::kUnknown ||
+            is_complete(member, copyset_id) || !has_complete_member(copyset_id) ||
+            !can_substitute(copyset, spare, server_index)) {
+          continue;
+        }
+        substitute_member(copyset_id, spare, server_index);
+        std::erase(copysets_by_server_[spare], copyset_id);
+      }
+    }
   }
 
   // Replaces a server that is down, or a full one in the copysets in which it is an unfilled spare.
@@ -80,7 +107,7 @@ class MapBuilder {
       const bool is_early = !is_active(old_member) && !verdicts_[server_index].is_replaceable;
       if (is_early && count_active_members(copyset) != 1) return false;
       if (is_active(old_member) &&
-          (!old_member.has_replaced_server_index() || is_complete(old_member, copyset_id) ||
+          (!has_predecessors(old_member) || is_complete(old_member, copyset_id) ||
            count_missing_bytes(server_index, copyset_id) == 0)) {
         return false;
       }
@@ -100,18 +127,8 @@ class MapBuilder {
       members.erase(server_index);
       const std::optional<ServerIndex> spare = select_server(members, copyset_id);
       if (!spare || !can_substitute(copyset, server_index, *spare)) return false;
-      // A member names one replaced server, so readers would no longer ask an unfilled spare, which
-      // has the second copy of the chunks that it acknowledged.
-      if (is_early && old_member.has_replaced_server_index() &&
-          old_member.replaced_server_index() != *spare) {
-        return false;
-      }
       if (is_active(old_member) && !has_room(*spare, copyset_id)) return false;
-      proto::CopysetMember& member = assign_member(copyset_id, server_index, *spare);
-      // The predecessor of a spare that was never filled has more of the chunks.
-      if (!member.has_replaced_server_index()) member.set_replaced_server_index(server_index);
-      if (member.replaced_server_index() == *spare) member.set_replaced_server_index(server_index);
-      copysets_by_server_[*spare].push_back(copyset_id);
+      substitute_member(copyset_id, server_index, *spare);
       return true;
     });
   }
@@ -120,13 +137,14 @@ class MapBuilder {
   void finish_replacements() {
     for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
       for (proto::CopysetMember& member : *map_.mutable_copysets(copyset_id)->mutable_members()) {
-        if (!member.has_replaced_server_index()) continue;
-        const ServerVerdict& replaced = verdicts_[member.replaced_server_index()];
-        // A sole member cannot tell which uncommitted chunks it has yet to receive.
-        const bool is_receiving =
-            replaced.can_send_chunks && map_.copysets(copyset_id).members_size() == 1;
-        if (replaced.is_abandoned || (is_complete(member, copyset_id) && !is_receiving)) {
-          member.clear_replaced_server_index();
+        for (const ServerIndex index : list_predecessors(member)) {
+          const ServerVerdict& replaced = verdicts_[index];
+          // A sole member cannot tell which uncommitted chunks it has yet to receive.
+          const bool is_receiving =
+              replaced.can_send_chunks && map_.copysets(copyset_id).members_size() == 1;
+          if (replaced.is_abandoned || (is_complete(member, copyset_id) && !is_receiving)) {
+            erase_predecessor(member, index);
+          }
         }
       }
     }
@@ -206,10 +224,15 @@ class MapBuilder {
         map_.copysets_size() >= kMaxCopysetsPerServer * map_.servers_size()) {
       return;
     }
+    // A member that never starts could leave the copyset unwritable, and would prevent another one.
+    ServerSet excluded_indexes = nearly_full_indexes;
+    for (int index = 0; index < map_.servers_size(); ++index) {
+      if (!map_.servers(index).is_up()) excluded_indexes.insert(index);
+    }
     ServerSet members;
     while (members.size() < replica_count) {
       const std::optional<ServerIndex> next =
-          select_server(members, std::nullopt, nearly_full_indexes);
+          select_server(members, std::nullopt, excluded_indexes);
       if (!next || (!allows_shared_domains && has_needless_sharing(*next, members))) return;
       members.insert(*next);
     }
@@ -220,25 +243,6 @@ class MapBuilder {
   }
 
  private:
-  // A server that only rebooted still has most of its chunks, so it is the cheaper member to fill.
-  void undo_replacements(ServerIndex server_index) {
-    for (int copyset_id = 0; copyset_id < map_.copysets_size(); ++copyset_id) {
-      const proto::Copyset& copyset = map_.copysets(copyset_id);
-      for (const proto::CopysetMember& member : copyset.members()) {
-        const ServerIndex spare = member.server_index();
-        if (!member.has_replaced_server_index() || member.replaced_server_index() != server_index ||
-            verdicts_[spare].state == ServerVerdict::State::kUnknown ||
-            verdicts_[spare].complete_epochs.contains(copyset_id) ||
-            !has_complete_member(copyset_id) || !can_substitute(copyset, spare, server_index)) {
-          continue;
-        }
-        assign_member(copyset_id, spare, server_index).set_replaced_server_index(spare);
-        std::erase(copysets_by_server_[spare], copyset_id);
-        copysets_by_server_[server_index].push_back(copyset_id);
-      }
-    }
-  }
-
   // Without one, the member to be removed may have the only copy of a chunk. Readers must then wait
   // for it, and not hear from every member that the chunk does not exist.
   bool has_complete_member(CopysetId copyset_id) const {
@@ -269,6 +273,20 @@ class MapBuilder {
     member.set_server_index(new_index);
     member.set_join_epoch(map_.servers(new_index).is_up() ? copyset.epoch() : 0);
     return member;
+  }
+
+  // Like assign_member() for two different servers. `old_index` remains a source for readers.
+  void substitute_member(CopysetId copyset_id, ServerIndex old_index, ServerIndex new_index) {
+    proto::CopysetMember& member = assign_member(copyset_id, old_index, new_index);
+    // The predecessor of a spare that was never filled has more of the chunks, and keeps its claim.
+    // A server that leaves while it is up would take the position back at once.
+    if (member.has_replaced_server_index() || map_.servers(old_index).is_up()) {
+      member.add_former_spare_indexes(old_index);
+    } else {
+      member.set_replaced_server_index(old_index);
+    }
+    erase_predecessor(member, new_index);
+    copysets_by_server_[new_index].push_back(copyset_id);
   }
 
   void append_copyset(const ServerSet& members) {
@@ -393,6 +411,7 @@ std::optional<proto::ClusterMap> plan_cluster_map(
   MapBuilder builder(next, verdicts);
   builder.apply_config(config);
   for (ServerIndex index = 0; index < verdicts.size(); ++index) builder.apply_verdict(index);
+  builder.undo_replacements();
   for (ServerIndex index = 0; index < verdicts.size(); ++index) {
     if (verdicts[index].state == ServerVerdict::State::kDown || verdicts[index].is_full) {
       builder.replace_server(index);
@@ -404,12 +423,13 @@ std::optional<proto::ClusterMap> plan_cluster_map(
   builder.index_copysets();
   // New servers take over existing copysets first, and get empty ones only to fill their share.
   if (next.balanced_generation() != map.balanced_generation()) builder.mark_all_servers_unplaced();
+  const uint32_t replica_count = std::max(config.data_replica_count, count_replicas(map));
   if (map.copysets().empty() || next.balanced_generation() >= config.rebalance_generation ||
       builder.is_blocked()) {
-    const uint32_t replica_count = std::max(config.data_replica_count, count_replicas(map));
     builder.add_copysets(replica_count);
-    builder.add_overflow_copyset(replica_count, allows_shared_domains);
   }
+  // A rebalancing can take hours, and cannot end while a member is down.
+  builder.add_overflow_copyset(replica_count, allows_shared_domains);
   if (map.copysets().empty()) builder.duplicate_copysets(min_copyset_count);
 
   if (next.SerializeAsString() == map.SerializeAsString()) return std::nullopt;

@@ -20,13 +20,18 @@ std::optional<ServerIndex> translate_server(const proto::ClusterMap& map,
 void translate_replaced_servers(const proto::ClusterMap& map, const proto::ClusterMap& saved_map,
                                 CopysetId copyset_id, proto::Copyset& copyset) {
   for (const proto::CopysetMember& saved_member : saved_map.copysets(copyset_id).members()) {
-    if (!saved_member.has_replaced_server_index()) continue;
-    const auto replaced_index =
-        translate_server(map, saved_map, saved_member.replaced_server_index());
-    if (!replaced_index || find_member(copyset, *replaced_index) != nullptr) continue;
-    for (proto::CopysetMember& member : *copyset.mutable_members()) {
-      if (member.server_index() == translate_server(map, saved_map, saved_member.server_index()))
-        member.set_replaced_server_index(*replaced_index);
+    for (const ServerIndex saved_index : list_predecessors(saved_member)) {
+      const auto replaced_index = translate_server(map, saved_map, saved_index);
+      if (!replaced_index || find_member(copyset, *replaced_index) != nullptr) continue;
+      for (proto::CopysetMember& member : *copyset.mutable_members()) {
+        if (member.server_index() != translate_server(map, saved_map, saved_member.server_index()))
+          continue;
+        if (std::ranges::count(saved_member.former_spare_indexes(), saved_index) != 0) {
+          member.add_former_spare_indexes(*replaced_index);
+        } else {
+          member.set_replaced_server_index(*replaced_index);
+        }
+      }
     }
   }
 }
@@ -67,6 +72,7 @@ Result<proto::ClusterMap> plan_restored_map(const proto::ClusterMap& map,
   const proto::ClusterMap& saved_map = request.map();
   CAPFS_RETURN_IF_ERROR(validate_cluster_map(saved_map, map.cluster_id()));
   proto::ClusterMap next = map;
+  next.set_format_version(kClusterMapFormatVersion);
   next.set_version(map.version() + 1);
   next.mutable_restore()->set_time_ns(request.restore_time_ns());
   next.mutable_restore()->set_shard_count(request.shard_count());

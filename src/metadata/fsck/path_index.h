@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "protocol/types.pb.h"
@@ -15,7 +16,8 @@ class PathIndex {
   void add_entry(InodeId parent_id, const proto::DirectoryEntry& entry) {
     links_.emplace(entry.inode_id(), Link{parent_id, entry.name()});
   }
-  // Returns the inode's ID and each of its paths, as text. An unlinked file has no path.
+  // Returns the inode's ID and each of its paths, as text. An unlinked file has no path,
+  // and a link in the trash is described by its former path and its outermost trash entry.
   std::string describe_inode(InodeId inode_id) const;
 
  private:
@@ -24,7 +26,8 @@ class PathIndex {
     std::string name;
   };
 
-  std::optional<std::string> find_path(const Link& link) const;
+  // Returns the names from the root to `link`.
+  std::optional<std::vector<std::string_view>> find_path(const Link& link) const;
 
   std::multimap<InodeId, Link> links_;
 };

@@ -112,6 +112,26 @@ Result<void> check_remaining_space(ClusterConfig& config,
       draining_bytes, available_bytes);
 }
 
+// The free space of a copyset's own members does not help to move it. The status assumes that the
+// other servers stay in service, so it cannot judge a drain of several. A dead server's copysets
+// are better off on a spare that holds only a part.
+Result<void> check_destinations(const ClusterConfig& before, const ClusterConfig& config,
+                                const proto::GetDataStatusResponse& data) {
+  if (count_active_servers(before.data_servers) != count_active_servers(config.data_servers) + 1)
+    return {};
+  const std::string& name =
+      std::ranges::mismatch(before.data_servers, config.data_servers).in1->name;
+  const auto status = std::ranges::find(data.servers(), name, &proto::DataServerStatus::name);
+  if (status == data.servers().end() || status->state() == proto::DataServerStatus::STATE_DOWN ||
+      status->unmovable_copyset_count() == 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kNoSpace,
+                    "no destination has room for {} copysets of {}, the largest of {} bytes; add "
+                    "a server or free space first",
+                    status->unmovable_copyset_count(), name, status->max_unmovable_copyset_bytes());
+}
+
 Result<void> drain_servers(ClusterConfig& config, const Request::ServerNames& request,
                            const proto::GetDataStatusResponse& data) {
   const ClusterConfig before = config;
@@ -123,7 +143,8 @@ Result<void> drain_servers(ClusterConfig& config, const Request::ServerNames& re
   CAPFS_RETURN_IF_ERROR(check_remaining_servers("data", before.data_servers, config.data_servers,
                                                 config.data_replica_count,
                                                 request.allows_shared_failure_domain()));
-  return check_remaining_space(config, data);
+  CAPFS_RETURN_IF_ERROR(check_remaining_space(config, data));
+  return check_destinations(before, config, data);
 }
 
 Result<void> check_data_server_drained(const std::string& name,

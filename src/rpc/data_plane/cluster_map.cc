@@ -5,21 +5,31 @@
 #include "base/text.h"
 
 namespace capfs {
+namespace {
+
+constexpr uint32_t kOldestClusterMapFormatVersion = 1;
+
+}  // namespace
 
 Result<void> validate_cluster_map(const proto::ClusterMap& map, const std::string& cluster_id) {
-  if (map.format_version() != kClusterMapFormatVersion) {
+  if (map.format_version() < kOldestClusterMapFormatVersion ||
+      map.format_version() > kClusterMapFormatVersion) {
     return make_error(ErrorCode::kNotSupported,
-                      "the cluster map has format_version={}, but this program reads {}",
-                      map.format_version(), kClusterMapFormatVersion);
+                      "the cluster map has format_version={}, but this program reads {} to {}",
+                      map.format_version(), kOldestClusterMapFormatVersion,
+                      kClusterMapFormatVersion);
   }
   if (map.cluster_id() != cluster_id) {
     return make_error(ErrorCode::kInvalidArgument, "the cluster map has cluster_id={}, expected {}",
                       escape_bytes(map.cluster_id()), cluster_id);
   }
+  const auto is_unknown_server = [&](ServerIndex index) {
+    return index >= static_cast<uint32_t>(map.servers_size());
+  };
   for (const proto::Copyset& copyset : map.copysets()) {
     const auto is_invalid = [&](const proto::CopysetMember& member) {
-      return member.server_index() >= static_cast<uint32_t>(map.servers_size()) ||
-             member.replaced_server_index() >= static_cast<uint32_t>(map.servers_size()) ||
+      return is_unknown_server(member.server_index()) ||
+             std::ranges::any_of(list_predecessors(member), is_unknown_server) ||
              (member.has_source_server_index() &&
               find_member(copyset, member.source_server_index()) == nullptr) ||
              member.join_epoch() > copyset.epoch() ||
@@ -52,6 +62,13 @@ const proto::CopysetMember* find_incoming_member(const proto::Copyset& copyset) 
   const auto member =
       std::ranges::find_if(copyset.members(), &proto::CopysetMember::has_source_server_index);
   return member == copyset.members().end() ? nullptr : &*member;
+}
+
+std::vector<ServerIndex> list_predecessors(const proto::CopysetMember& member) {
+  std::vector<ServerIndex> indexes(member.former_spare_indexes().begin(),
+                                   member.former_spare_indexes().end());
+  if (member.has_replaced_server_index()) indexes.push_back(member.replaced_server_index());
+  return indexes;
 }
 
 int count_active_members(const proto::Copyset& copyset) {

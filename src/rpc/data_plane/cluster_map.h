@@ -3,6 +3,7 @@
 // Queries on a cluster map that validate_cluster_map() has accepted.
 
 #include <memory>
+#include <vector>
 
 #include "base/cluster_config.h"
 #include "base/result.h"
@@ -11,7 +12,7 @@
 
 namespace capfs {
 
-inline constexpr uint32_t kClusterMapFormatVersion = 1;
+inline constexpr uint32_t kClusterMapFormatVersion = 2;
 // The longest wait of a GetClusterMapRequest with `waits_for_change`.
 inline constexpr Duration kMapHoldDuration = 1s;
 
@@ -30,6 +31,12 @@ const proto::Copyset* find_copyset(const proto::ClusterMap& map, CopysetId copys
 const proto::CopysetMember* find_member(const proto::Copyset& copyset, ServerIndex server_index);
 // The additional member of a copyset that is moving.
 const proto::CopysetMember* find_incoming_member(const proto::Copyset& copyset);
+
+// The servers that had the position of `member`, and may have chunks that it lacks.
+std::vector<ServerIndex> list_predecessors(const proto::CopysetMember& member);
+inline bool has_predecessors(const proto::CopysetMember& member) {
+  return member.has_replaced_server_index() || !member.former_spare_indexes().empty();
+}
 
 inline bool is_in_service(const proto::DataServerEntry& server) {
   return server.state() == proto::TopologyServer::ACTIVE;
