@@ -156,24 +156,34 @@ void FileLocks::record_reply(OpenFile& file, const proto::FileLock& lock,
   // which sets `inode_id` in each of its replies.
   if (reply.error_code() != 0 && reply.inode_id() == 0) return;
   if (!reply.owner_has_locks()) {
-    files_by_owner_.erase(key);
+    remove_owner(key);
   } else if (reply.error_code() == 0 && lock.type() != proto::FileLock::NONE) {
     add_owner(file, {lock.owner(), lock.is_flock()});
   }
 }
 
 void FileLocks::add_owner(OpenFile& file, LockOwner owner) {
-  files_by_owner_[{file.inode->id, owner.is_flock, owner.id}].insert(&file);
+  const OwnerKey key(file.inode->id, owner.is_flock, owner.id);
+  files_by_owner_[key].insert(&file);
+  owners_by_file_[&file].insert(key);
   if (file.is_closed) handle_close(file);
+}
+
+void FileLocks::remove_owner(const OwnerKey& key) {
+  const auto owner = files_by_owner_.extract(key);
+  if (!owner) return;
+  for (const OpenFile* file : owner.mapped()) {
+    std::set<OwnerKey>& keys = owners_by_file_.at(file);
+    keys.erase(key);
+    if (keys.empty()) owners_by_file_.erase(file);
+  }
 }
 
 std::vector<LockOwner> FileLocks::list_owners(OpenFile& file) const {
   std::vector<LockOwner> owners;
-  for (auto next = files_by_owner_.lower_bound({file.inode->id, false, 0});
-       next != files_by_owner_.end() && std::get<0>(next->first) == file.inode->id; ++next) {
-    const auto [inode_id, is_flock, owner] = next->first;
-    if (next->second.contains(&file)) owners.push_back({owner, is_flock});
-  }
+  const auto keys = owners_by_file_.find(&file);
+  if (keys == owners_by_file_.end()) return owners;
+  for (const auto& [inode_id, is_flock, owner] : keys->second) owners.push_back({owner, is_flock});
   return owners;
 }
 
@@ -189,9 +199,10 @@ bool FileLocks::has_locks(InodeId inode_id) const {
 
 void FileLocks::handle_close(OpenFile& file) {
   file.is_closed = true;
-  for (auto next = files_by_owner_.lower_bound({file.inode->id, false, 0});
-       next != files_by_owner_.end() && std::get<0>(next->first) == file.inode->id;) {
-    const auto entry = next++;
+  const auto keys = owners_by_file_.extract(&file);
+  if (!keys) return;
+  for (const OwnerKey& key : keys.mapped()) {
+    const auto entry = files_by_owner_.find(key);
     entry->second.erase(&file);
     if (!entry->second.empty()) continue;
     const auto [inode_id, is_flock, owner] = entry->first;
@@ -203,6 +214,9 @@ void FileLocks::handle_close(OpenFile& file) {
 }
 
 void FileLocks::handle_session_end(ShardId shard_id) {
+  std::erase_if(owners_by_file_, [shard_id](const auto& entry) {
+    return get_shard_id(std::get<0>(*entry.second.begin())) == shard_id;
+  });
   std::erase_if(files_by_owner_, [shard_id](const auto& entry) {
     if (get_shard_id(std::get<0>(entry.first)) != shard_id) return false;
     for (OpenFile* file : entry.second) file->has_lost_lock = true;

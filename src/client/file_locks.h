@@ -52,6 +52,7 @@ class FileLocks {
   bool withdraw_cancelled_requests(const CachedInode& inode, const OwnerKey& key);
   void record_reply(OpenFile& file, const proto::FileLock& lock,
                     const proto::OperationReply& reply);
+  void remove_owner(const OwnerKey& key);
   Task<> cancel_when_interrupted(OpenFile* file, const LockRequest* request, uint64_t wait_id);
   Task<> cancel_after_query_timeout(InodePointer inode, uint64_t wait_id);
   Task<> answer_query(Session* session, proto::LockQuery query);
@@ -60,6 +61,8 @@ class FileLocks {
   KernelCache& kernel_cache_;
   // The owners that may hold a lock. No set is empty, and its order has no effect.
   std::map<OwnerKey, std::set<OpenFile*>> files_by_owner_;
+  // The inverse of `files_by_owner_`. No set is empty.
+  std::map<const OpenFile*, std::set<OwnerKey>> owners_by_file_;
   // The requests of one owner are in the order of the stream.
   std::multimap<OwnerKey, UnansweredRequest> unanswered_requests_;
   uint64_t last_wait_id_ = 0;

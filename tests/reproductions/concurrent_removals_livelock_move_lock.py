@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB614 (race)
 # Serial: its 4,000 threads would slow the thread scans of other mounts
 """4,000 simultaneous `capfs remove` commands finish, and do not block other directory operations (H1, N6, F16, B13).
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB616 (race)
 # Slow: it creates thousands of directories
 """A user moves directories at the bottom of its own deep tree, while another user moves a directory near the root.
 

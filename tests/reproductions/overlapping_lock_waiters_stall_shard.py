@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB615 (race)
 # Serial: its 3,000 threads would slow the thread scans of other mounts
 """An ordinary user's record locks, within the limit of 16,384 per file, do not stop the other files of the shard (KB91).
 

@@ -27,6 +27,19 @@ tl::unexpected<Error> make_file_refusal(const AccessScope& scope, const proto::A
                     file.inode_id(), scope.format());
 }
 
+// Returns the inodes whose revoke or attribute query may wait for a request in `message`.
+std::vector<InodeId> list_answered_inodes(const proto::SessionRequests& message) {
+  std::vector<InodeId> inode_ids;
+  for (const proto::SessionRequest& request : message.requests()) {
+    for (const InodeId inode_id :
+         {request.acknowledge_revoke().inode_id(), request.answer_attribute_query().inode_id(),
+          request.create().batched_inode_id() != 0 ? request.create().parent_id() : 0}) {
+      if (inode_id != 0) inode_ids.push_back(inode_id);
+    }
+  }
+  return inode_ids;
+}
+
 }  // namespace
 
 Authorizer::Authorizer(ReplicaContext& context, const FileState& state, SessionLeader& leader,
@@ -65,21 +78,32 @@ void Authorizer::receive_requests(const RequestContext& sender, proto::SessionRe
   if (queue.charged_bytes >= kMaxSessionQueuedBytes) return;
   const size_t charged_bytes =
       message.ByteSizeLong() + ((message.requests_size() + 1) * kRequestOverheadBytes);
+  std::vector<InodeId> answered_inode_ids = list_answered_inodes(message);
   queue.messages.push_back({{.connection_id = sender.connection_id, .peer = sender.peer},
                             std::move(message),
-                            charged_bytes});
+                            charged_bytes,
+                            std::move(answered_inode_ids)});
   queue.charged_bytes += charged_bytes;
   charged_bytes_ += charged_bytes;
   if (is_new) tasks_.spawn(drain_queue(session_id));
 }
 
+void Authorizer::add_delayed_answers(proto::RenewSessionRequest& renewal) const {
+  const auto queue = queues_.find(renewal.session().session_id());
+  if (queue == queues_.end()) return;
+  for (const QueuedMessage& queued : queue->second.messages) {
+    renewal.mutable_progressing_inode_ids()->Add(queued.answered_inode_ids.begin(),
+                                                 queued.answered_inode_ids.end());
+  }
+}
+
 Task<> Authorizer::drain_queue(SessionId session_id) {
   SessionQueue& queue = queues_.at(session_id);
   for (; !queue.messages.empty(); queue.messages.pop_front()) {
-    auto& [sender, message, charged_bytes] = queue.messages.front();
-    co_await authorize_message(&sender, std::move(message));
-    queue.charged_bytes -= charged_bytes;
-    charged_bytes_ -= charged_bytes;
+    QueuedMessage& queued = queue.messages.front();
+    co_await authorize_message(&queued.sender, std::move(queued.message));
+    queue.charged_bytes -= queued.charged_bytes;
+    charged_bytes_ -= queued.charged_bytes;
   }
   queues_.erase(session_id);
 }

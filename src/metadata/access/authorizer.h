@@ -19,6 +19,9 @@ class Authorizer {
   // Passes `message` to the SessionLeader, in arrival order, and at once if the sender has no
   // restriction. A refused operation is replaced by its error, which keeps the stream in sequence.
   void receive_requests(const RequestContext& sender, proto::SessionRequests message);
+  // Reports as progressing the inodes for which an answer of the session waits here, so
+  // that the leader's own delay does not make the session stuck.
+  void add_delayed_answers(proto::RenewSessionRequest& renewal) const;
   // For queries. Fails with kPermissionDenied, kStaleInode or kOverloaded.
   Task<Result<void>> check_directory(const PeerIdentity& peer, InodeId directory_id) {
     return subtrees_.check_directory(peer.scope.subtree, directory_id);
@@ -32,6 +35,7 @@ class Authorizer {
     RequestContext sender;
     proto::SessionRequests message;
     size_t charged_bytes = 0;
+    std::vector<InodeId> answered_inode_ids;
   };
   struct SessionQueue {
     std::deque<QueuedMessage> messages;

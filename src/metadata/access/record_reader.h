@@ -3,7 +3,7 @@
 #include <map>
 
 #include "metadata/files/transactions/transaction_participant.h"
-#include "rpc/leader_client.h"
+#include "metadata/replica/forwarding_client.h"
 
 namespace capfs::files {
 
@@ -20,15 +20,25 @@ class RecordReader {
   Task<Result<proto::DirectoryEntry>> read_entry(InodeId parent_id, std::string name);
 
  private:
+  // A shard that does not answer, with an empty string; or the serialized request of a record that
+  // stays frozen.
+  using OutageKey = std::pair<ShardId, std::string>;
+
   Task<Result<proto::ReadRecordResponse>> read_record(ShardId shard_id,
                                                       proto::ReadRecordRequest request);
+  // Fails with kBusy if the record is frozen.
+  Task<Result<proto::ReadRecordResponse>> query_shard(ShardId shard_id,
+                                                      proto::ReadRecordRequest request);
+  // Ends the outage once `request` succeeds, or once no read has been refused for a while.
+  Task<> probe_outage(OutageKey key, proto::ReadRecordRequest request);
 
   ReplicaContext& context_;
   TransactionParticipant& participant_;
-  std::map<ShardId, LeaderClient> leaders_;
-  // Until then, reads from the shard fail at once, so that they do not delay the acknowledgements
-  // that follow them in a session's stream.
-  std::map<ShardId, TimePoint> retry_times_;
+  std::map<ShardId, ForwardingClient> leaders_;
+  // The time of the last refused read of each outage. These reads fail at once, so that they do not
+  // delay the requests that follow them in a session's stream.
+  std::map<OutageKey, TimePoint> refusal_times_;
+  TaskScope probes_;
 };
 
 }  // namespace capfs::files

@@ -115,9 +115,7 @@ Task<> QuotaScanner::send_request(ShardId shard_id, proto::InheritQuotasRequest 
     if (!outcome) *result = std::move(outcome);
     co_return;
   }
-  LeaderClient& shard =
-      shards_.try_emplace(shard_id, context_.get_endpoint(), context_.get_config(), shard_id)
-          .first->second;
+  ForwardingClient& shard = shards_.try_emplace(shard_id, context_, shard_id).first->second;
   const auto reply = co_await shard.call<proto::ChangeQuotasResponse>(std::move(request),
                                                                       {.timeout = kCallTimeout});
   if (!reply) *result = tl::unexpected(reply.error());

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "metadata/files/quotas/quota_proposer.h"
-#include "rpc/leader_client.h"
+#include "metadata/replica/forwarding_client.h"
 
 namespace capfs::files {
 
@@ -37,7 +37,7 @@ class QuotaScanner {
   const FileState& state_;
   QuotaProposer& proposer_;
   Cursor cursor_;
-  std::map<ShardId, LeaderClient> shards_;
+  std::map<ShardId, ForwardingClient> shards_;
   Condition scan_needed_;
   TaskScope tasks_;
 };

@@ -114,13 +114,10 @@ Task<> QuotaUsageCollector::fetch_report(ShardId shard_id, proto::GetQuotaUsageR
   if (shard_id == context_.get_shard_id()) {
     if (Result<proto::QuotaReport> usage = co_await read_own_usage()) report = *std::move(usage);
   } else {
-    LeaderClient& shard =
-        shards_.try_emplace(shard_id, context_.get_endpoint(), context_.get_config(), shard_id)
-            .first->second;
+    ForwardingClient& shard = shards_.try_emplace(shard_id, context_, shard_id).first->second;
     const CallOptions options{.timeout =
                                   shard_id == kRootShardId ? kRootCallTimeout : kShardCallTimeout};
-    auto reply =
-        co_await shard.call_hedged<proto::QuotaReport>(&context_.get_loop(), request, options);
+    auto reply = co_await shard.call_hedged<proto::QuotaReport>(request, options);
     if (reply) report = std::move(reply->body);
   }
   if (report) {

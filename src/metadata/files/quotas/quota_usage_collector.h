@@ -2,7 +2,7 @@
 
 #include "metadata/files/leader/session_leader.h"
 #include "metadata/files/quotas/quota_metrics.h"
-#include "rpc/leader_client.h"
+#include "metadata/replica/forwarding_client.h"
 
 namespace capfs::files {
 
@@ -36,7 +36,7 @@ class QuotaUsageCollector {
   const FileState& state_;
   SessionLeader& leader_;
   QuotaMetrics metrics_;
-  std::map<ShardId, LeaderClient> shards_;
+  std::map<ShardId, ForwardingClient> shards_;
   // The last answer of each queried shard, which is partial if a later call has failed.
   std::map<ShardId, proto::QuotaReport> reports_;
   proto::QuotaReport sums_;

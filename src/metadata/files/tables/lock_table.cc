@@ -292,6 +292,7 @@ void LockTable::grant_waiters(FileLocks& file, uint64_t begin, uint64_t end, Eve
     ++removed_count;
     const LockScanner::OwnerLocks owner_locks = scanner.find_owner_locks();
     std::vector<Record> replaced;
+    replaced.reserve(owner_locks.replaced_indices.size());
     for (const size_t index : owner_locks.replaced_indices) replaced.push_back(file.held[index]);
     std::vector<Record> replacements = make_replacements(replaced, waiter);
     Result<void> result;

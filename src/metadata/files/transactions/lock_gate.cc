@@ -27,10 +27,12 @@ std::shared_ptr<Semaphore> LockGate::get_semaphore(const RecordKey& key) {
   const auto position = semaphores_.try_emplace(key).first;
   std::shared_ptr<Semaphore> semaphore = position->second.lock();
   if (semaphore) return semaphore;
-  semaphore.reset(new Semaphore(loop_, kMaxAttemptsPerRecord), [this, position](Semaphore* unused) {
+  const auto remove_semaphore = [this, position](Semaphore* unused) {
     delete unused;
     semaphores_.erase(position);
-  });
+  };
+  semaphore =
+      std::shared_ptr<Semaphore>(new Semaphore(loop_, kMaxAttemptsPerRecord), remove_semaphore);
   position->second = semaphore;
   return semaphore;
 }

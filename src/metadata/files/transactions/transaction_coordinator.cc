@@ -63,9 +63,7 @@ Task<Response> TransactionCoordinator::call_shard(
     if (shard_id == context_.get_shard_id()) {
       if (Result<Response> response = co_await serve_locally(request)) co_return *response;
     } else {
-      LeaderClient& shard =
-          shards_.try_emplace(shard_id, context_.get_endpoint(), context_.get_config(), shard_id)
-              .first->second;
+      ForwardingClient& shard = shards_.try_emplace(shard_id, context_, shard_id).first->second;
       const auto reply =
           co_await shard.call<Response>(request, {.timeout = kCallTimeout, .priority = priority});
       if (reply) co_return reply->body;

@@ -6,7 +6,7 @@
 #include "metadata/files/state_machine/transaction_plan.h"
 #include "metadata/files/transactions/lock_gate.h"
 #include "metadata/files/transactions/transaction_participant.h"
-#include "rpc/leader_client.h"
+#include "metadata/replica/forwarding_client.h"
 
 namespace capfs::files {
 
@@ -94,7 +94,7 @@ class TransactionCoordinator {
   SessionLeader& leader_;
   TransactionParticipant& participant_;
   Semaphore decision_gate_{context_.get_loop(), kDecisionGateCapacity};
-  std::map<ShardId, LeaderClient> shards_;
+  std::map<ShardId, ForwardingClient> shards_;
   std::map<std::pair<ShardId, CallClass>, Semaphore> call_slots_;
   LockGate lock_gate_{context_.get_loop()};
   std::set<Ticket> running_transaction_tickets_;

@@ -42,9 +42,7 @@ Task<> RetentionTracker::watch_scans() {
 Task<Result<std::vector<uint64_t>>> RetentionTracker::read_serials() {
   std::vector<uint64_t> serials;
   for (ShardId shard_id = 0; shard_id < context_.get_config().shard_count; ++shard_id) {
-    LeaderClient& shard =
-        leaders_.try_emplace(shard_id, context_.get_endpoint(), context_.get_config(), shard_id)
-            .first->second;
+    ForwardingClient& shard = leaders_.try_emplace(shard_id, context_, shard_id).first->second;
     CAPFS_CO_ASSIGN_OR_RETURN(const auto reply,
                               co_await shard.call<proto::CheckRetentionScansResponse>(
                                   proto::CheckRetentionScansRequest(), {.timeout = kCallTimeout}));

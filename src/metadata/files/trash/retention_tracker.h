@@ -3,8 +3,8 @@
 #include <map>
 
 #include "metadata/files/transactions/transaction_participant.h"
+#include "metadata/replica/forwarding_client.h"
 #include "protocol/trash.pb.h"
-#include "rpc/leader_client.h"
 
 namespace capfs::files {
 
@@ -26,7 +26,7 @@ class RetentionTracker {
   ReplicaContext& context_;
   const FileState& state_;
   SessionLeader& leader_;
-  std::map<ShardId, LeaderClient> leaders_;
+  std::map<ShardId, ForwardingClient> leaders_;
   Condition retention_announced_;
   TaskScope tasks_;
 };

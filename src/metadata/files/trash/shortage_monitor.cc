@@ -47,9 +47,7 @@ ShortageMonitor::ShortageMonitor(ReplicaContext& context) : context_(context) {
 template <typename Response, typename Request>
 Task<Result<Response>> ShortageMonitor::call_shard(ShardId shard_id, Request request,
                                                    Duration timeout) {
-  LeaderClient& shard =
-      leaders_.try_emplace(shard_id, context_.get_endpoint(), context_.get_config(), shard_id)
-          .first->second;
+  ForwardingClient& shard = leaders_.try_emplace(shard_id, context_, shard_id).first->second;
   CAPFS_CO_ASSIGN_OR_RETURN(
       auto reply, co_await shard.call<Response>(std::move(request), {.timeout = timeout}));
   co_return std::move(reply.body);

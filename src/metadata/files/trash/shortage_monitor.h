@@ -3,9 +3,9 @@
 #include <deque>
 #include <map>
 
+#include "metadata/replica/forwarding_client.h"
 #include "metadata/replica/replicated_service.h"
 #include "protocol/trash.pb.h"
-#include "rpc/leader_client.h"
 
 namespace capfs::files {
 
@@ -34,7 +34,7 @@ class ShortageMonitor {
   Task<Result<void>> purge_oldest_entries(uint64_t missing_bytes);
 
   ReplicaContext& context_;
-  std::map<ShardId, LeaderClient> leaders_;
+  std::map<ShardId, ForwardingClient> leaders_;
   TaskScope tasks_;
 };
 

@@ -69,9 +69,7 @@ Task<Result<proto::PurgeDirectoryResponse>> TrashPurger::call_shard(
     proto::PurgeDirectoryRequest request) {
   EventLoop& loop = context_.get_loop();
   const ShardId shard_id = get_shard_id(request.directory_id());
-  LeaderClient& leader =
-      leaders_.try_emplace(shard_id, context_.get_endpoint(), context_.get_config(), shard_id)
-          .first->second;
+  ForwardingClient& leader = leaders_.try_emplace(shard_id, context_, shard_id).first->second;
   for (TimePoint answer_time = loop.get_time(); loop.get_time() >= shard_retry_times_[shard_id];) {
     auto reply =
         co_await leader.call<proto::PurgeDirectoryResponse>(request, {.timeout = kCallTimeout});

@@ -61,7 +61,7 @@ class TrashPurger {
   EntryEraser eraser_;
   RetentionTracker retention_tracker_;
   std::optional<ShortageMonitor> shortage_monitor_;  // On the root shard.
-  std::map<ShardId, LeaderClient> leaders_;
+  std::map<ShardId, ForwardingClient> leaders_;
   std::map<ShardId, TimePoint> shard_retry_times_;  // Until then, calls to it fail at once.
   std::map<std::pair<InodeId, std::string>, Attempt> attempts_;  // By parent and name.
   size_t running_file_count_ = 0;
