@@ -45,6 +45,22 @@ TEST_F(CrossShardTest, LowBitsOfInodeIdsDifferAcrossShards) {
   check_shards();
 }
 
+TEST_F(CrossShardTest, FollowerForwardsTransactionAroundFailedLinkBetweenLeaders) {
+  add_file("/1/file", 1);
+  const std::string source_host = cluster->find_leader_host(1)->get_name();
+  const std::string destination_host = cluster->find_leader_host(2)->get_name();
+  ASSERT_NE(source_host, destination_host);
+  cluster->get_network().partition_hosts({source_host}, {destination_host});
+  const Duration start_time = get_world().get_time();
+  EXPECT_OK(run_rename("/1/file", "/2/file"));
+  EXPECT_LT(get_world().get_time() - start_time, 10s);
+  // The period of forwarding ends, and starts again.
+  get_world().advance_time(70s);
+  EXPECT_OK(run_rename("/2/file", "/1/file"));
+  EXPECT_OK(run_rename("/1/file", "/2/file"));
+  cluster->get_network().heal_partitions();
+}
+
 TEST_F(CrossShardTest, DirectoriesSpreadAndFilesStayWithTheirDirectory) {
   SimulatedClient& writer = get_writer();
   std::set<ShardId> shard_ids;

@@ -19,6 +19,7 @@
 #include "metadata/files/trash/trash_purger.h"
 #include "metadata/inspection/shard_inspector.h"
 #include "metadata/replica/call_forwarding.h"
+#include "metadata/replica/forwarding_client.h"
 
 namespace capfs {
 namespace files {
@@ -40,7 +41,7 @@ class FileService : public ReplicatedService {
         participant_(context, state_, leader_),
         authorizer_(context, state_, leader_, participant_) {
     register_call(kClientRoles, this, &FileService::serve_open);
-    register_call(kClientRoles, &leader_, &SessionLeader::renew_session);
+    register_call(kClientRoles, this, &FileService::serve_renewal);
     register_call(kClientRoles, &leader_, &SessionLeader::close_session);
     register_call(kClientRoles, this, &FileService::serve_extents);
     register_call(kClientRoles, this, &FileService::serve_directory);
@@ -175,6 +176,12 @@ class FileService : public ReplicatedService {
               return forward_to_leader<Response>(&context_, std::move(request));
             }
           }
+          if (!context_.is_leading()) {
+            if (std::optional<CallOptions> options = parse_forwarding_options(caller)) {
+              return forward_to_leader<Response>(&context_, std::move(request),
+                                                 *std::move(options));
+            }
+          }
           return make_reply((server->*serve)(std::move(caller), std::move(request)));
         });
   }
@@ -203,6 +210,12 @@ class FileService : public ReplicatedService {
                            context_.get_shard_id());
     }
     co_return co_await leader_.open_session(std::move(caller), std::move(request));
+  }
+
+  Task<Result<proto::RenewSessionResponse>> serve_renewal(RequestContext caller,
+                                                          proto::RenewSessionRequest request) {
+    authorizer_.add_delayed_answers(request);
+    return leader_.renew_session(std::move(caller), std::move(request));
   }
 
   // The client checks the version of a page, so only a failure needs a confirmed leader.
