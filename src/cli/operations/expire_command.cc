@@ -28,13 +28,29 @@ bool has_changed_since_scan(const Result<void>& result) {
          has_error(result, ErrorCode::kStaleInode) || has_error(result, ErrorCode::kNotDirectory);
 }
 
+bool needs_uses(const TreeOptions& options) {
+  return options.counts_reads() || options.max_bytes > 0;
+}
+
+// Returns the time of the earliest use that counts. Each collection is a use of the open files, so
+// --max-size keeps those also with --older-than.
+int64_t get_min_use_time_ns(const TreeOptions& options, int64_t start_time_ns) {
+  if (options.counts_reads()) return INT64_MIN;
+  return needs_uses(options) ? start_time_ns : INT64_MAX;
+}
+
 class Expiry {
  public:
-  Expiry(const TreeOptions& options, SystemEventLoop& loop, Client& client, ExpiryKey cutoff)
-      : options_(options), loop_(loop), client_(client), cutoff_(cutoff) {}
+  Expiry(const TreeOptions& options, SystemEventLoop& loop, Client& client, ExpiryKey cutoff,
+         int64_t min_use_time_ns)
+      : options_(options),
+        loop_(loop),
+        client_(client),
+        cutoff_(cutoff),
+        min_use_time_ns_(min_use_time_ns) {}
 
   bool is_below_cutoff(const ScannedEntry& entry) const {
-    return make_expiry_key(entry, options_.counts_reads()) < cutoff_;
+    return make_expiry_key(entry, min_use_time_ns_) < cutoff_;
   }
 
   // True if expire_entries() selects `entry`.
@@ -45,12 +61,12 @@ class Expiry {
       return (options_.counts_reads() ? has_reported_uses(inode) : !S_ISDIR(inode.mode())) &&
              is_below_cutoff(entry);
     }
-    return own_change->second == get_change_time(inode) &&
-           !(options_.counts_reads() && has_recent_use(inode));
+    return own_change->second == get_change_time(inode) && !has_recent_use(inode);
   }
 
   // Ignores the change time, which a removal sets.
   bool has_recent_use(const proto::Attributes& inode) const {
+    if (inode.use_time_ns() < min_use_time_ns_) return false;
     const proto::FileTime use_time = make_file_time(inode.use_time_ns());
     return std::pair(use_time.seconds(), use_time.nanoseconds()) >
            std::pair(cutoff_.seconds, cutoff_.nanoseconds);
@@ -205,7 +221,7 @@ class Expiry {
       *operation.mutable_unchanged_inode() = std::move(inode);
       removal = co_await remove_unless_written(std::move(operation));
     }
-    if (removal && options_.counts_reads() && !options_.is_dry_run && !options_.skips_trash) {
+    if (removal && needs_uses(options_) && !options_.is_dry_run && !options_.skips_trash) {
       unconfirmed_files_.push_back(*entry);
       co_return true;
     }
@@ -230,6 +246,7 @@ class Expiry {
   SystemEventLoop& loop_;
   Client& client_;
   const ExpiryKey cutoff_;
+  const int64_t min_use_time_ns_;
   Semaphore removal_slots_{loop_, kMaxConcurrentRemovalCount};
   // Of the expired inodes that still have links, after this command's last removal of one.
   std::map<InodeId, ChangeTime> own_change_times_;
@@ -240,8 +257,7 @@ class Expiry {
 
 // Returns the key below which everything expires, and fills `units` if the options need them.
 Result<ExpiryKey> find_cutoff(const TreeOptions& options, AdministratorSession& session,
-                              ExpiryChecks& checks, ExpiryUnits& units) {
-  const int64_t start_time_ns = session.get_caller().get_loop().get_wall_time_ns();
+                              ExpiryChecks& checks, ExpiryUnits& units, int64_t start_time_ns) {
   ExpiryKey cutoff;
   if (const auto age = options.minimum_age ? options.minimum_age : options.minimum_idle_time) {
     cutoff.seconds = (Duration(start_time_ns) - *age) / 1s;
@@ -270,7 +286,7 @@ class ExpiryRunner {
   Result<void> expire_files(const std::string& root_path, std::vector<ScannedEntry> entries) {
     std::erase_if(entries, [&](const ScannedEntry& entry) { return !expiry_.is_expired(entry); });
     // No condition of a removal covers a use, so the removal follows its check closely.
-    const size_t group_size = options_.counts_reads() ? kMaxFileGroupSize : entries.size();
+    const size_t group_size = needs_uses(options_) ? kMaxFileGroupSize : entries.size();
     for (size_t begin = 0; begin < entries.size(); begin += group_size) {
       const auto selected = std::span(entries).subspan(begin);
       std::vector<ScannedEntry> group;
@@ -453,11 +469,14 @@ Result<void> run_expire(const TreeOptions& options) {
     runtime->stop_loops();
   };
 
-  ExpiryChecks checks(*session, loop, client->get_client(), options.counts_reads(),
+  ExpiryChecks checks(*session, loop, client->get_client(), needs_uses(options),
                       options.administrator.timeout);
-  ExpiryUnits units(options.unit_depth, options.counts_reads());
-  CAPFS_ASSIGN_OR_RETURN(const ExpiryKey cutoff, find_cutoff(options, *session, checks, units));
-  Expiry expiry(options, loop, client->get_client(), cutoff);
+  const int64_t start_time_ns = session->get_caller().get_loop().get_wall_time_ns();
+  const int64_t min_use_time_ns = get_min_use_time_ns(options, start_time_ns);
+  ExpiryUnits units(options.unit_depth, min_use_time_ns);
+  CAPFS_ASSIGN_OR_RETURN(const ExpiryKey cutoff,
+                         find_cutoff(options, *session, checks, units, start_time_ns));
+  Expiry expiry(options, loop, client->get_client(), cutoff, min_use_time_ns);
   ExpiryRunner runner(options, *session, checks, loop, expiry);
   const Result<void> result =
       options.unit_depth > 0 ? runner.expire_units(units.list_units_below(cutoff))

@@ -9,8 +9,10 @@
 
 namespace capfs {
 
-ExpiryKey make_expiry_key(const ScannedEntry& entry, bool counts_reads) {
+ExpiryKey make_expiry_key(const ScannedEntry& entry, int64_t min_use_time_ns) {
   const proto::Attributes& inode = entry.attributes;
+  const bool counts_reads =
+      std::max(inode.use_time_ns(), entry.use_time_bound_ns) >= min_use_time_ns;
   const proto::FileTime known_time =
       counts_reads ? get_last_use_time(inode) : get_last_change_time(inode);
   const proto::FileTime time =
@@ -20,7 +22,7 @@ ExpiryKey make_expiry_key(const ScannedEntry& entry, bool counts_reads) {
 }
 
 void ExpiryUnits::add_entry(const ScannedEntry& entry) {
-  const ExpiryKey key = make_expiry_key(entry, counts_reads_);
+  const ExpiryKey key = make_expiry_key(entry, min_use_time_ns_);
   const uint64_t bytes = entry.attributes.allocated_bytes() / count_visible_links(entry.attributes);
   stored_bytes_ += bytes;
   if (unit_depth_ == 0) {

@@ -18,8 +18,9 @@ struct ExpiryKey {
   InodeId inode_id = 0;
 };
 
-// The key of the last change to the inode or, if `counts_reads`, of its last possible use.
-ExpiryKey make_expiry_key(const ScannedEntry& entry, bool counts_reads);
+// The key of the last change to the inode, or of its last possible use if that is later and not
+// before `min_use_time_ns`.
+ExpiryKey make_expiry_key(const ScannedEntry& entry, int64_t min_use_time_ns);
 
 // What `expire` removes as a whole: an entry at the unit depth, with everything below it.
 struct ExpiryUnit {
@@ -31,8 +32,8 @@ struct ExpiryUnit {
 // Divides the entries of a scan into units. With a `unit_depth` of 0, each file is one.
 class ExpiryUnits {
  public:
-  ExpiryUnits(uint32_t unit_depth, bool counts_reads)
-      : unit_depth_(unit_depth), counts_reads_(counts_reads) {}
+  ExpiryUnits(uint32_t unit_depth, int64_t min_use_time_ns)
+      : unit_depth_(unit_depth), min_use_time_ns_(min_use_time_ns) {}
 
   // A directory precedes its entries.
   void add_entry(const ScannedEntry& entry);
@@ -45,7 +46,7 @@ class ExpiryUnits {
 
  private:
   uint32_t unit_depth_;
-  bool counts_reads_;
+  int64_t min_use_time_ns_;
   uint64_t stored_bytes_ = 0;                // Includes the files above the unit depth.
   std::map<std::string, ExpiryUnit> units_;  // By path.
   std::vector<std::pair<ExpiryKey, uint64_t>> file_sizes_;  // For a `unit_depth` of 0.
