@@ -140,9 +140,24 @@ Result<void> flush_file(const std::filesystem::path& path) {
 }
 
 Result<uint64_t> get_data_version(const std::filesystem::path& path) {
-  uint64_t data_version = 0;
-  CAPFS_RETURN_IF_ERROR(send_command(path, O_RDONLY, fuse::kGetDataVersionCommand, &data_version));
-  return data_version;
+  // The wait has a limit, because the writer may be the caller or wait for it.
+  constexpr std::chrono::seconds kCloseTimeout = 30s;
+  constexpr Duration kMaxPollInterval = 100ms;
+  const auto deadline = std::chrono::steady_clock::now() + kCloseTimeout;
+  for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    uint64_t data_version = 0;
+    // The result is 1 for a write-once file that this mount is still writing.
+    CAPFS_ASSIGN_OR_RETURN(
+        const int result,
+        send_command(path, O_RDONLY, fuse::kGetDataVersionCommand, &data_version));
+    if (result == 0) return data_version;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kBusy,
+                        "the write-once file {} is still open for writing on this mount after {} s",
+                        quote_path(path), kCloseTimeout.count());
+    }
+    std::this_thread::sleep_for(interval);
+  }
 }
 
 Result<void> set_placement_hint(const std::filesystem::path& path, InodeId inode_id) {

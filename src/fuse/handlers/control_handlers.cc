@@ -11,6 +11,7 @@
 #include "protocol/quota.pb.h"
 #include "protocol/subscription.pb.h"
 #include "protocol/trash.pb.h"
+#include "protocol/write_once.h"
 
 namespace capfs::fuse {
 namespace {
@@ -165,13 +166,27 @@ HandlerTask ControlHandlers::flush_file(Request* request, NodePointer node,
 
 HandlerTask ControlHandlers::get_data_version(Request* request, NodePointer node,
                                               FileHandle handle) const {
-  CAPFS_CO_RETURN_IF_ERROR(co_await (node->is_regular_file()
-                                         ? flush_file(request, node, handle)
-                                         : context_.client.sync_directory(node->inode_id)));
-  CAPFS_CO_ASSIGN_OR_RETURN(const AttributesResult current,
-                            co_await context_.client.get_attributes(node->inode_id));
+  // Only another mount's open waits for the writer of a write-once file.
+  AttributesResult current;
+  const auto has_write_once_writer = [&] {
+    return is_write_once(current.attributes) && !is_sealed(current.attributes) &&
+           std::ranges::any_of(
+               context_.nodes.get_inode_nodes(node->inode_id),
+               [](const NodePointer& other) { return other->handles.writable_count > 0; });
+  };
+  if (node->is_regular_file()) {
+    CAPFS_CO_ASSIGN_OR_RETURN(current, co_await context_.client.get_attributes(node->inode_id));
+  }
+  if (!has_write_once_writer()) {
+    CAPFS_CO_RETURN_IF_ERROR(co_await (node->is_regular_file()
+                                           ? flush_file(request, node, handle)
+                                           : context_.client.sync_directory(node->inode_id)));
+    CAPFS_CO_ASSIGN_OR_RETURN(current, co_await context_.client.get_attributes(node->inode_id));
+  }
+  // A mapping of a spool file outlasts its handle.
+  const bool is_unfinished = has_write_once_writer() || current.attributes.has_untracked_writes();
   const uint64_t data_version = current.attributes.data_version();
-  request->reply(fuse_reply_ioctl, 0, &data_version, sizeof(data_version));
+  request->reply(fuse_reply_ioctl, is_unfinished ? 1 : 0, &data_version, sizeof(data_version));
   co_return {};
 }
 
