@@ -36,6 +36,18 @@ TEST_F(DiskFaultTest, BitFlipInAVerifiedEntryDropsItUntilItIsInsertedAgain) {
   EXPECT_TRUE(read_and_verify(chunk));
 }
 
+TEST_F(DiskFaultTest, ReleasedChunkStaysInMemoryIfItsWriteFails) {
+  options.memory_bytes = 16 * kMiB;
+  restart();
+  disk.set_conditions({.write_error_rate = 1});
+  const ChunkSlice chunk = make_chunk(200 * kKiB);
+  cache->insert_blocks(chunk);
+  ASSERT_GT(metrics->get_value("capfs_cache_queued_bytes"), 0);
+  cache->release_memory(chunk.digest);
+  run_task(cache->flush());
+  EXPECT_TRUE(read_and_verify(chunk));
+}
+
 TEST_F(DiskFaultTest, ChunkDigestIsVerifiedAfterARestart) {
   const auto chunks = insert_new_chunks(1, 5);
   replace_data_with_valid_checksums("other");

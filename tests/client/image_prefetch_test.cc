@@ -60,6 +60,19 @@ TEST_F(ImagePrefetchTest, FastLinkFetchesTheRest) {
   EXPECT_EQ(get_server_bytes(), server_bytes);
 }
 
+TEST_F(ImagePrefetchTest, EvictedImageIsFetchedAgainOnlyAfterAnInterval) {
+  get_reader().get_client().pin_version(handle);
+  read_scattered_blocks(300);
+  get_world().advance_time(1s);
+  ASSERT_EQ(get_prefetched_bytes(), kImageSize);
+  ASSERT_OK(get_reader().run(get_reader().get_client().get_cache().clear_entries()));
+  read_scattered_blocks(100);
+  EXPECT_EQ(get_prefetched_bytes(), kImageSize);
+  get_world().advance_time(10min);
+  read_scattered_blocks(100);
+  EXPECT_GT(get_prefetched_bytes(), kImageSize);
+}
+
 TEST_F(ImagePrefetchTest, PrefetchStaysNearTheMisses) {
   get_reader().get_client().pin_version(handle);
   read_scattered_blocks(100, 16 * kMiB);

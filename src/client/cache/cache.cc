@@ -309,6 +309,9 @@ class TieredCache final : public Cache {
     if (derivation) is_written = co_await recipes_.write_chunk(slice, *std::move(derivation));
     if (!is_written && !co_await disk_.write_slice(key.kind, std::move(slice))) {
       skipped_writes_.Increment();
+      // release_memory() may have relied on this write.
+      const BlockRun* run = queued_runs_.find_run(key, begin_block);
+      if (run != nullptr && key.kind == EntryKind::kChunk) recent_runs_.insert_run(*run);
     }
     queued_sequences_.erase(sequence);
     queued_runs_.erase_run(key, begin_block);

@@ -33,6 +33,8 @@ constexpr double kMaxWindowSize = 16;
 constexpr Duration kIdleTimeout = 2s;
 // One slow fetch must not disable the prefetch for the life of the mount.
 constexpr Duration kCostLifetime = 5s;
+// A cache that cannot keep the image must not make each miss fetch its neighbors again.
+constexpr Duration kMinRefetchInterval = 10min;
 // Such a chunk stays in memory. Ranges of small files have the most reads, and much padding.
 constexpr size_t kMinResidentCompressionRatio = 3;
 
@@ -44,7 +46,7 @@ struct ImagePrefetchState {
     const uint64_t end = std::min(segment_count, segment_index + kNeighborCount + 1);
     for (uint64_t index = segment_index - std::min(segment_index, kNeighborCount); index < end;
          ++index) {
-      if (pending_segments.contains(index)) continue;
+      if (pending_segments.contains(index) || was_fetched_recently(index)) continue;
       const uint64_t distance = std::max(index, segment_index) - std::min(index, segment_index);
       double& density = densities[index];
       candidates.erase({density, index});
@@ -52,6 +54,11 @@ struct ImagePrefetchState {
                  static_cast<double>((kNeighborCount + 1) * (kNeighborCount + 1));
       candidates.emplace(density, index);
     }
+  }
+
+  bool was_fetched_recently(uint64_t segment_index) const {
+    const auto position = fetch_times.find(segment_index);
+    return position != fetch_times.end() && last_read_time < position->second + kMinRefetchInterval;
   }
 
   void record_miss_latency(Duration latency) {
@@ -83,6 +90,7 @@ struct ImagePrefetchState {
   std::map<uint64_t, double> densities;
   std::set<std::pair<double, uint64_t>> candidates;
   std::set<uint64_t> pending_segments;
+  std::map<uint64_t, TimePoint> fetch_times;  // By segment index.
 
   double window_size = 0;  // In segments.
   int worker_count = 0;
@@ -172,7 +180,7 @@ Task<> ImagePrefetcher::run_worker(FillToken token, StatePointer state) {
     const bool has_fetched = co_await fetch_segment(token, segment_index);
     state->pending_segments.erase(segment_index);
     if (!has_fetched) continue;
-    state->last_fetch_time = loop_.get_time();
+    state->last_fetch_time = state->fetch_times[segment_index] = loop_.get_time();
     state->record_fetch(state->last_fetch_time - start_time, max_window_size_);
     start_workers(token, state);
   }
