@@ -300,6 +300,7 @@ HandlerTask AttributeHandlers::set_attributes(Request* request, NodePointer node
   if (admission && !is_truncation && (fields & kNonSizeFields) == 0) {
     CAPFS_CO_ASSIGN_OR_RETURN(result, co_await context_.client.get_attributes(node->inode_id));
   } else if (!is_truncation || (fields & kNonSizeFields) != 0) {
+    const auto change = changes_.begin_change(*request, node);
     CAPFS_CO_ASSIGN_OR_RETURN(result,
                               co_await change_attributes(&context_, &caller, node, values, fields));
   }

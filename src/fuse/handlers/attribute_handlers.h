@@ -2,14 +2,15 @@
 
 #include "fuse/handlers/image_guard.h"
 #include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/running_changes.h"
 
 namespace capfs::fuse {
 
 // GETATTR, SETATTR, READLINK and STATFS.
 class AttributeHandlers {
  public:
-  AttributeHandlers(const MountContext& context, ImageGuard& images)
-      : context_(context), images_(images) {}
+  AttributeHandlers(const MountContext& context, ImageGuard& images, RunningChanges& changes)
+      : context_(context), images_(images), changes_(changes) {}
 
   // The kernel passes a handle when it needs the size for itself, as for SEEK_END.
   HandlerTask get_attributes(Request* request, NodePointer node, bool has_handle);
@@ -30,6 +31,7 @@ class AttributeHandlers {
 
   const MountContext context_;
   ImageGuard& images_;
+  RunningChanges& changes_;
 };
 
 }  // namespace capfs::fuse

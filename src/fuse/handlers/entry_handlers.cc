@@ -295,7 +295,9 @@ HandlerTask EntryHandlers::link_inode(Request* request, NodePointer parent, std:
   const uint32_t thread_id = request->get_header().pid;
   const bool is_repeated = source->relinking_thread_ids.erase(thread_id) > 0;
   const CallerRights caller(context_.loop, context_.client, *request);
+  auto source_change = changes_.begin_change(*request, source);
   Result<EntryResult> link = co_await caller.link_entry(std::move(operation), permissions);
+  source_change.reset();
   // The client may have had no hint for the caller's name. The kernel's new lookup records it.
   if (has_error(link, ErrorCode::kStaleInode) && !is_repeated &&
       context_.client.has_dropped_link_hints(source->inode_id)) {

@@ -5,6 +5,7 @@
 
 #include "fuse/entries/removal_guard.h"
 #include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/running_changes.h"
 #include "fuse/handlers/trash_handlers.h"
 
 namespace capfs::fuse {
@@ -27,8 +28,8 @@ Task<EntryCache::ChangeScope> begin_entry_change(EntryCache& entries, const Requ
 // The requests that resolve or change names.
 class EntryHandlers {
  public:
-  EntryHandlers(const MountContext& context, const TrashHandlers& trash)
-      : context_(context), trash_(trash) {}
+  EntryHandlers(const MountContext& context, const TrashHandlers& trash, RunningChanges& changes)
+      : context_(context), trash_(trash), changes_(changes) {}
 
   HandlerTask look_up(Request* request, NodePointer parent, std::string name);
   HandlerTask create_inode(Request* request, NodePointer parent, std::string name, mode_t mode,
@@ -70,6 +71,7 @@ class EntryHandlers {
 
   const MountContext context_;
   const TrashHandlers& trash_;
+  RunningChanges& changes_;
   RemovalGuard removals_{context_.nodes, context_.entries, context_.locations};
   // Those that the kernel has not forgotten.
   std::unordered_map<NodeId, Placeholder> placeholders_;

@@ -30,9 +30,9 @@ RequestRouter::RequestRouter(const MountContext& context, NodeOpener& opener)
       opener_(opener),
       request_counter_(
           context.metrics.add_counter("capfs_fuse_requests_total", "Requests from the kernel")),
-      attributes_(context, images_),
+      attributes_(context, images_, changes_),
       trash_(context),
-      entries_(context, trash_),
+      entries_(context, trash_, changes_),
       directories_(context),
       handles_(context, images_, read_modes_),
       data_(context, images_, read_modes_, drainer_),
@@ -74,6 +74,14 @@ Task<> RequestRouter::run_handler(Request request, RequestKind kind, Interruptio
   const absl::Cleanup end_change = [&] {
     if (is_change) drainer_.end_change();
   };
+  const uint32_t opcode = request.get_header().opcode;
+  if ((opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR || opcode == FUSE_LISTXATTR) &&
+      changes_.has_change(node->id)) {
+    co_await changes_.wait_for_changes(node->id);
+  }
+  const auto attribute_change = opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR
+                                    ? changes_.begin_change(request, node)
+                                    : nullptr;
   HandlerTask task =
       (std::get<Handlers*>(handlers_)->*handler)(&request, node, std::move(arguments)...);
   task.set_cancellation(&cancellation);

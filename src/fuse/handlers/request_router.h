@@ -65,6 +65,7 @@ class RequestRouter final : public RequestReceiver {
   Counter& request_counter_;
   ImageGuard images_{context_};
   ReadModePolicy read_modes_{context_, images_};
+  RunningChanges changes_{context_};
   AttributeHandlers attributes_;
   TrashHandlers trash_;
   EntryHandlers entries_;
