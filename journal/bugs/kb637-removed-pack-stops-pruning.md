@@ -12,6 +12,13 @@
 | Let `verify` rewrite a pack without its damaged blobs | It would keep the pages, but makes a reader a writer that needs the lock. Not built |
 | Remove the expired manifests, keep all packs, and name the backup | Chosen. The damaged backup does not count, so N intact catalogs stay |
 
+An independent test then found two faults in the first version:
+
+| Bug | Fault | Fix |
+|---|---|---|
+| KB840 | Only a missing page of segments was noticed, so a backup without its inodes counted, and an intact one was pruned. 0.5.0 does that too | A backup counts only if the indexes have all its pages and chunks |
+| KB841, a regression | The command exited with 0 although its own backup shared a damaged page | Only an absent page or a damaged manifest of an older backup is accepted |
+
 **What remains.** The target's space returns only once the damaged backup has expired or was removed. An unreadable backup of another incarnation never expires, so it still fails the command.
 
-**Tests.** `removal_of_damaged_pack_stops_pruning.py`, `DataBackupTest.BackupWithoutItsCatalogIsNotCountedAndKeepsItsChunks`.
+**Tests.** `removal_of_damaged_pack_stops_pruning.py`, `pruning_counts_backup_without_inode_pages.py`, `backup_with_damaged_catalog_reports_success.py`, `DataBackupTest.BackupWithoutItsCatalogIsNotCountedAndKeepsItsChunks`.

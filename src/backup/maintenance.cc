@@ -18,31 +18,36 @@ class BlobUsage {
  public:
   BlobUsage(Repository& repository, BlobStore& blobs) : repository_(repository), blobs_(blobs) {}
 
-  Task<Result<void>> add_backup(StoredBackup backup) {
+  // Returns whether the target's indexes have all of the backup's blobs.
+  Task<Result<bool>> add_backup(StoredBackup backup) {
     CAPFS_CO_ASSIGN_OR_RETURN(const auto manifest, co_await repository_.read_manifest(backup));
+    bool has_all_blobs = true;
     for (const PageReferences* pages :
          {&manifest.inode_pages(), &manifest.segment_pages(), &manifest.entry_pages()}) {
       for (const proto::PageReference& page : *pages) {
         CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(page.digest()));
         digests.insert(digest);
+        has_all_blobs &= blobs_.has_blob(digest);
       }
     }
-    co_return co_await repository_.run_for_each(
+    CAPFS_CO_RETURN_IF_ERROR(co_await repository_.run_for_each(
         manifest.segment_pages_size(), kWorkerCount, [&](size_t index) {
-          return add_chunks(&manifest, manifest.segment_pages(static_cast<int>(index)).digest());
-        });
+          return add_chunks(&manifest, manifest.segment_pages(static_cast<int>(index)).digest(),
+                            &has_all_blobs);
+        }));
+    co_return has_all_blobs;
   }
 
   DigestSet digests;
   uint64_t chunk_bytes = 0;
 
  private:
-  Task<Result<void>> add_chunks(const proto::DataBackupManifest* manifest,
-                                std::string page_digest) {
+  Task<Result<void>> add_chunks(const proto::DataBackupManifest* manifest, std::string page_digest,
+                                bool* has_all_blobs) {
     const auto& lost_digests = manifest->lost_digests();
     if (added_page_digests_.contains(page_digest)) co_return {};
     CAPFS_CO_ASSIGN_OR_RETURN(const auto page, co_await read_catalog_page(&blobs_, page_digest));
-    if (lost_digests.empty()) added_page_digests_.insert(page_digest);
+    bool has_all_chunks = true;
     for (const proto::BackupRecords::Segment& segment : page.segments()) {
       for (const proto::Extent& extent : segment.extents().extents()) {
         const proto::ChunkReference& chunk = extent.chunk();
@@ -50,8 +55,11 @@ class BlobUsage {
           continue;
         CAPFS_CO_ASSIGN_OR_RETURN(const Digest digest, parse_digest(chunk.digest()));
         if (digests.insert(digest).second) chunk_bytes += chunk.size();
+        has_all_chunks &= blobs_.has_blob(digest);
       }
     }
+    *has_all_blobs &= has_all_chunks;
+    if (has_all_chunks && lost_digests.empty()) added_page_digests_.insert(page_digest);
     co_return {};
   }
 
@@ -129,18 +137,19 @@ Task<Result<PruningResult>> prune_backups(Repository* repository, BlobStore* blo
   for (const StoredBackup& backup : std::views::reverse(backups)) {
     Result<bool> is_own = co_await has_same_incarnation(repository, blobs, backup, current);
     // Nothing can be restored from a damaged manifest.
-    if (has_error(is_own, ErrorCode::kCorrupt)) is_own = true;
+    const bool has_damaged_manifest = has_error(is_own, ErrorCode::kCorrupt);
+    if (has_damaged_manifest) is_own = true;
     CAPFS_CO_RETURN_IF_ERROR(is_own);
     if (!*is_own) ++result.foreign_count;
     if (*is_own && own_count >= kept_count) {
       removed_backups.push_back(backup);
       continue;
     }
-    const Result<void> added = co_await usage.add_backup(backup);
+    const Result<bool> added = co_await usage.add_backup(backup);
     if (added) {
-      if (*is_own) ++own_count;
-    } else if (*is_own &&
-               (has_error(added, ErrorCode::kNotFound) || has_error(added, ErrorCode::kCorrupt))) {
+      if (*is_own && *added) ++own_count;
+    } else if (*is_own && own_count > 0 &&
+               (has_damaged_manifest || has_error(added, ErrorCode::kNotFound))) {
       spdlog::warn("{} is damaged: {}", backup.object_name, added.error().message);
       result.damaged_numbers.push_back(backup.number);
     } else {
