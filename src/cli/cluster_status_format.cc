@@ -81,8 +81,9 @@ ReplicaSummary summarize_replica(const ClusterConfig& config, const ShardStatus&
         return member.replica_id() == replica->replica_id() && member.is_voter() &&
                member.is_caught_up();
       });
-  if (is_caught_up) return {"follower", ""};
-  return {"catching-up", "is catching up with the leader"};
+  if (!is_caught_up) return {"catching-up", "is catching up with the leader"};
+  if (replica->is_replaying()) return {"catching-up", "is still applying its log"};
+  return {"follower", ""};
 }
 
 // True if a replica that may be running has not reported its state.
@@ -98,7 +99,7 @@ bool is_leader_unknown(const ShardStatus& shard) {
 }
 
 bool is_shard_unavailable(const ShardStatus& shard) {
-  return !shard.count_spare_voters() && !has_silent_replica(shard);
+  return !shard.has_majority() && !has_silent_replica(shard);
 }
 
 // True if only missing answers keep the cluster from counting as writable.
@@ -249,8 +250,9 @@ MetadataSummary summarize_metadata(const std::vector<ShardStatus>& shards) {
   MetadataSummary summary;
   for (ShardId shard_id = 0; shard_id < shards.size(); ++shard_id) {
     const ShardStatus& shard = shards[shard_id];
-    summary.tolerated_failure_count =
-        std::min(summary.tolerated_failure_count, shard.count_spare_voters());
+    std::optional<size_t> spare_count;
+    if (shard.has_majority()) spare_count = shard.count_spare_voters().value_or(0);
+    summary.tolerated_failure_count = std::min(summary.tolerated_failure_count, spare_count);
     if (!shard.statistics) {
       summary.unanswered_shard_ids.push_back(shard_id);
       continue;

@@ -184,6 +184,17 @@ Result<LogPosition> Leader::promote_learner(ReplicaId replica_id) {
                       replica_id, caught_up_index_);
   }
   learner->is_voter = true;
+  if (requires_all_voters(count_voters(membership))) {
+    const LogIndex required_index = std::max(no_op_index_, state_.log.get_membership_index());
+    for (const Member& member : membership) {
+      if (member.is_voter && member.replica_id != state_.replica_id &&
+          replicators_.at(member.replica_id).get_match_index() < required_index) {
+        return make_error(ErrorCode::kBusy,
+                          "voter_count={} needs replica_id={:x} to store index={}",
+                          count_voters(membership), member.replica_id, required_index);
+      }
+    }
+  }
   return append_membership(std::move(membership));
 }
 

@@ -17,6 +17,13 @@ const Member* find_member(const Membership& membership, ReplicaId replica_id);
 bool is_voter(const Membership& membership, ReplicaId replica_id);
 size_t count_voters(const Membership& membership);
 
+// True if a promotion that results in `voter_count` voters waits until each of them has stored the
+// membership with the learner. The group then tolerates one more old disk; see RestartRule. Smaller
+// groups must be able to grow while a voter is down.
+inline bool requires_all_voters(size_t voter_count) {
+  return voter_count >= 7 && voter_count % 2 == 1;
+}
+
 // Fails with kInvalidArgument unless `membership` has a voter and the invariants of its type.
 Result<void> validate_membership(const Membership& membership);
 

@@ -236,6 +236,12 @@ std::set<ServerIndex> RestartRule::list_missing_hosts() const {
   for (const Member& member : membership) servers.insert(member.server_index);
   if (servers.size() < *group_size) return {};
   std::erase_if(servers, has_answered);
+  // Each voter of such a group has stored a membership of that size, and none has answered with it.
+  // So all those with a true disk, a majority, would be silent.
+  if (requires_all_voters(*group_size) && membership.size() < *group_size &&
+      2 * servers.size() < *group_size) {
+    return {};
+  }
   return servers;
 }
 

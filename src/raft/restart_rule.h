@@ -23,7 +23,8 @@ namespace capfs::raft {
 //
 // A minority of a group that has grown can be a majority of the membership that the old disks have.
 // So restarted replicas that only confirm each other also need the answers of the servers on which
-// a larger group could exist.
+// a larger group could exist. A group grows to seven or nine only with the knowledge of all its
+// voters, so a majority of such a group would have to be silent.
 class RestartRule {
  public:
   RestartRule(ReplicaState& state, bool is_restarted);

@@ -13,6 +13,11 @@ capfs_add_model_test(CapabilityModel.IsSafeWithDeferredRevokes capabilities "err
                      -DDEFERRED_REVOKES -DMAX_REQUEST_COUNT=2)
 capfs_add_model_test(CapabilityModel.FailsWithout_WAIT_FOR_ADMISSION capabilities
                      "pan:1: assertion violated" -DDEFERRED_REVOKES -DWITHOUT_WAIT_FOR_ADMISSION)
+capfs_add_model_test(LeaseHandoverModel.IsSafe lease_handover "errors: 0")
+foreach(safeguard TERM_CHECK RENEWAL_CHECK END_OF_TERM)
+  capfs_add_model_test(LeaseHandoverModel.FailsWithout_${safeguard} lease_handover
+                       "pan:1: assertion violated" -DWITHOUT_${safeguard})
+endforeach()
 capfs_add_model_test(UnloggedGrantModel.IsSafe unlogged_grants "errors: 0")
 foreach(safeguard LEADER_MEMORY INHERITED_SCOPES DECLARATION REQUESTER_AS_HOLDER REVOKE_CHECK
                   SERIAL_CHECK EVENT_CHECK RELEASE_CHECK)

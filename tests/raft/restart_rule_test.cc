@@ -173,6 +173,63 @@ TEST(RestartRuleTest, OneSilentServerOutsideTheGroupDelaysNoRestart) {
   EXPECT_TRUE(cluster.elect_leader(0));
 }
 
+TEST(RestartRuleTest, FiveRestartedVotersWaitOnlyIfFourServersAreSilent) {
+  for (const ServerIndex silent_count : {3, 4}) {
+    TestCluster cluster(5, {.reports_possible_hosts = true}, /*spare_count=*/4);
+    ASSERT_TRUE(cluster.elect_leader(0));
+    cluster.run_ticks(kRecoveryTicks);
+    for (ServerIndex server = 5; server < 5 + silent_count; ++server) cluster.crash_server(server);
+    for (ServerIndex server = 0; server < 5; ++server) {
+      cluster.restart_server(server);
+      cluster.get_node(server).set_possible_hosts({5, 6, 7, 8});
+    }
+    EXPECT_EQ(cluster.elect_leader(0), silent_count == 3) << "silent_count=" << silent_count;
+  }
+}
+
+TEST(RestartRuleTest, ThreeOldDisksDoNotHideAGrowthFromFiveVotersToSeven) {
+  TestCluster cluster(5, {.reports_possible_hosts = true}, /*spare_count=*/2);
+  ASSERT_TRUE(cluster.elect_leader(0));
+  cluster.run_ticks(kRecoveryTicks);
+  const std::array old_disks{cluster.get_server(0).disk, cluster.get_server(1).disk,
+                             cluster.get_server(2).disk};
+  const auto drop_messages_of = [&](ServerIndex first, ServerIndex second) {
+    cluster.should_drop = [=](const Message& message) {
+      return involves_server(message, first) || involves_server(message, second);
+    };
+  };
+  const auto add_learner = [&](ServerIndex server) {
+    return cluster.run_until([&] {
+      return cluster.get_node(0).add_learner(cluster.get_replica_id(server), server).has_value();
+    });
+  };
+  const auto promote_learner = [&](ServerIndex server) {
+    return cluster.run_until([&] {
+      return cluster.get_node(0).promote_learner(cluster.get_replica_id(server)).has_value();
+    });
+  };
+  drop_messages_of(3, 4);
+  ASSERT_TRUE(add_learner(5) && promote_learner(5) && add_learner(6));
+  ASSERT_FALSE(promote_learner(6));
+  cluster.should_drop = nullptr;
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_node(0).promote_learner(cluster.get_replica_id(6)).has_value(); }));
+  drop_messages_of(3, 4);
+  const LogIndex index = cluster.replicate_command(0);
+  cluster.run_ticks(kRecoveryTicks);
+  ASSERT_GE(cluster.get_applied_index(), index);
+
+  drop_messages_of(5, 6);
+  for (ServerIndex server = 0; server < 5; ++server) {
+    cluster.restart_server(server, server < 3 ? std::optional(old_disks.at(server)) : std::nullopt);
+    cluster.get_node(server).set_possible_hosts({5, 6});
+  }
+  cluster.run_ticks(kRecoveryTicks);
+  EXPECT_FALSE(cluster.find_leader());
+  cluster.should_drop = nullptr;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_host(0).applied_index > index; }));
+}
+
 // Three disks are old in turn, but never more than two at a time.
 TEST(RestartRuleTest, AnswerDoesNotCountTogetherWithThatOfLaterProcess) {
   TestCluster cluster(5);

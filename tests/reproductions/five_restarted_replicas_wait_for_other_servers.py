@@ -5,7 +5,6 @@ The manual has a wait for servers outside the group only for shards of one or th
 always had five, on seven metadata servers. The two servers without a replica are down, and all five replicas restart
 with their disks. Correct: the shard has a leader within 20 s. WITHOUT_TRIGGER=1 stops only one of the two servers.
 """
-# Expected failure: KB731
 import signal
 
 from harness import Cluster, Result, compare_values, run_reproduction, wait_until

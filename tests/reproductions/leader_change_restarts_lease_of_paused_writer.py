@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB627
 """F1: a paused writer delays a reader for one lease, also if the shard's leadership is transferred meanwhile.
 
 The trigger is SIGTERM for the leader, as in a rolling restart, after half of the lease. Correct: the reader waits at most the lease plus 2 s.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB613 (race)
 # Slow: it measures creates for 50 s
 """The leader of a shard loses 20% of the packets that it sends from its port, and the other two replicas lose none.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB626 (race)
 # Variant: CASE=reader
 """One of three clients reaches two of a shard's three servers, but not its leader (limit of KB107's fix).
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected failure: KB610 (race)
 # Slow: it fills the metadata store
 """O4, F2, O14: `status` succeeds only if the replicas have caught up, so a rolling restart by it causes no outage.
 

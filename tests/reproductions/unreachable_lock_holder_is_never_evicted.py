@@ -2,8 +2,9 @@
 """The lock of a worker whose lease has expired is released, also if others only poll for it, as SQLite does.
 
 One of three workers holds a lock and then cannot reach the shard's leader. It still reaches the followers, and the
-other workers reach every server. Correct: a non-blocking lock request of another worker succeeds within four leases.
-WITHOUT_TRIGGER=1 cuts the holder off from the followers too.
+other workers reach every server. Correct: it keeps its lock and can save a file, through a follower. Once it is cut off
+from the followers too, a non-blocking lock request of another worker succeeds within four leases.
+WITHOUT_TRIGGER=1 cuts the holder off from all servers at once.
 """
 import fcntl
 import multiprocessing
@@ -11,7 +12,8 @@ import os
 import signal
 import time
 
-from harness import ChildCall, Cluster, Result, get_outcome, require_condition, run_reproduction, wait_until, write_synced
+from harness import (ChildCall, Cluster, Result, compare_values, get_outcome, require_condition, run_reproduction,
+                     wait_until, write_synced)
 from support_data import HAS_TRIGGER, wait_until_healthy
 from support_metadata import get_status
 from support_network import drop_group_packets, enter_private_network, restore_network
@@ -33,22 +35,29 @@ def check_behavior(cluster: Cluster) -> Result:
         is_locked.set()
         signal.pause()
 
-    def poll_lock() -> str:
+    def poll_lock(timeout_seconds: int) -> str:
         descriptor = os.open(cluster.mounts[0] / "file-0", os.O_RDWR)
         is_granted = wait_until(lambda: time.sleep(0.2) or get_outcome(
-            fcntl.lockf, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) is None, 4 * LEASE_SECONDS)
+            fcntl.lockf, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) is None, timeout_seconds)
         return "granted" if is_granted else "refused"
 
     ChildCall(hold_lock)
     require_condition(is_locked.wait(20), "the holder got no lock within 20 s")
     # The poller's open() then needs no revoke from the holder.
     os.close(os.open(cluster.mounts[0] / "file-0", os.O_RDWR))
-    for replica in get_status(cluster)["shards"][0]["replicas"]:
-        if replica["state"] == "leader" or not HAS_TRIGGER:
-            drop_group_packets(cluster, replica["name"], CLIENT_GROUP_ID)
-    outcome = ChildCall(poll_lock).wait_for_outcome(6 * LEASE_SECONDS)
+    shard = get_status(cluster)["shards"][0]
+    expected, actual = {"cut_off_lock": "granted"}, {}
+    if HAS_TRIGGER:
+        drop_group_packets(cluster, shard["leader"], CLIENT_GROUP_ID)
+        expected |= {"relayed_lock": "refused", "relayed_save": None}
+        actual["relayed_lock"] = ChildCall(poll_lock, 2 * LEASE_SECONDS).wait_for_outcome(6 * LEASE_SECONDS)
+        actual["relayed_save"] = ChildCall(write_synced, holder_mount / "new", b"content").wait_for_outcome(
+            4 * LEASE_SECONDS)
+    for replica in shard["replicas"]:
+        drop_group_packets(cluster, replica["name"], CLIENT_GROUP_ID)
+    actual["cut_off_lock"] = ChildCall(poll_lock, 4 * LEASE_SECONDS).wait_for_outcome(6 * LEASE_SECONDS)
     restore_network()
-    return Result(outcome == "granted", f"a granted lock within {4 * LEASE_SECONDS} s", outcome)
+    return compare_values(expected, actual)
 
 
 enter_private_network()

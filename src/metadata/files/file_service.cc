@@ -194,7 +194,7 @@ class FileService : public ReplicatedService {
 
   Task<Result<proto::OpenSessionResponse>> serve_open(RequestContext caller,
                                                       proto::OpenSessionRequest request) {
-    leader_.record_opening(request.key());
+    leader_.record_opening(request.key(), caller.connection_id);
     CAPFS_CO_RETURN_IF_ERROR(leader_.check_leading());
     const auto differ = [](uint64_t left, uint64_t right) {
       return left != 0 && right != 0 && left != right;

@@ -8,6 +8,29 @@ namespace capfs {
 namespace {
 
 constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kStatusCallTimeout = 1s;
+
+// A group that is about to grow can be a minority of its placement, and after a restart it needs
+// the answers of the new hosts. Returns the topology's group if most of its own voters run.
+Task<std::optional<proto::ReplicaGroup>> find_growing_group(ReplicaComponents components,
+                                                            ProbeResponses responses) {
+  const ReplicaOptions& options = components.options;
+  const uint64_t incarnation = options.get_placement().incarnation;
+  std::erase_if(responses, [&](const auto& response) {
+    return response.group().incarnation() != incarnation;
+  });
+  if (incarnation == 0 || responses.empty()) co_return std::nullopt;
+  for (const proto::ProbeReplicaResponse& response : responses) {
+    const auto status = co_await components.endpoint.call<proto::GetReplicaStatusResponse>(
+        options.config.get_replica_address(response.server_index(), options.shard_id),
+        proto::GetReplicaStatusRequest(), {.timeout = kStatusCallTimeout});
+    if (!status) continue;
+    const size_t voter_count =
+        std::ranges::count_if(status->body.members(), &proto::ReplicaMemberStatus::is_voter);
+    if (voter_count > 0 && 2 * responses.size() > voter_count) co_return response.group();
+  }
+  co_return std::nullopt;
+}
 
 }  // namespace
 
@@ -50,6 +73,11 @@ Task<proto::ReplicaGroup> GroupFormation::find_or_form_group(raft::ReplicaId rep
     if (probe_epoch_ != initial_epoch) continue;
     for (const proto::ProbeReplicaResponse& response : responses) {
       if (can_join_group(response, responses, replica_id)) co_return response.group();
+    }
+    // A silent host may have the log of a larger group.
+    if (components_.options.config.topology_version != 0 &&
+        responses.size() == list_other_servers().size()) {
+      if (auto group = co_await find_growing_group(components_, responses)) co_return *group;
     }
     if (!is_empty || !is_forming_server()) continue;
     if (auto group = co_await try_form_group(replica_id, responses)) co_return std::move(*group);

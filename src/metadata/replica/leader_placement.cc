@@ -14,7 +14,8 @@ constexpr int kHealthyChecksBeforeTransfer = 20;
 
 }  // namespace
 
-Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver) {
+Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver,
+                          const SlowLeaderDetector* detector) {
   const ReplicaOptions& options = components.options;
   for (int healthy_check_count = 0;;) {
     co_await sleep_for(components.loop, kCheckInterval);
@@ -26,7 +27,8 @@ Task<> balance_leadership(ReplicaComponents components, NodeDriver* driver) {
     const raft::Status status = driver->get_node().get_status();
     const auto preferred = std::ranges::find_if(status.followers, [&](const auto& follower) {
       return follower.member.server_index == preferred_index && follower.member.is_voter &&
-             follower.is_caught_up && !follower.declines_leadership;
+             follower.is_caught_up && !follower.declines_leadership &&
+             !detector->is_suspected(preferred_index);
     });
     healthy_check_count = preferred == status.followers.end() ? 0 : healthy_check_count + 1;
     if (healthy_check_count < kHealthyChecksBeforeTransfer) continue;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/replica/probe.h"
+#include "raft/membership.h"
 
 namespace capfs {
 namespace {
@@ -55,6 +56,7 @@ class MembershipRepair {
   }
 
   // A voter leaves only while every assigned server has a caught-up one, so redundancy never drops.
+  // A silent one also leaves if it blocks the promotion of a caught-up learner.
   void remove_unassigned_members() {
     const ShardPlacement placement = components_.options.get_placement();
     const raft::Status status = driver_.get_node().get_status();
@@ -63,9 +65,16 @@ class MembershipRepair {
       const ServerMembers members(status, index);
       return index == own_index || (members.voter && members.voter->is_caught_up);
     });
+    const bool is_promotion_waiting =
+        raft::requires_all_voters(raft::count_voters(status.membership) + 1) &&
+        std::ranges::any_of(status.followers, [](const raft::FollowerStatus& follower) {
+          return !follower.member.is_voter && follower.is_caught_up;
+        });
     for (const raft::FollowerStatus& follower : status.followers) {
       const raft::Member& member = follower.member;
-      if (!placement.is_assigned(member.server_index) && (is_complete || !member.is_voter)) {
+      const bool blocks_promotion = is_promotion_waiting && !follower.is_active;
+      if (!placement.is_assigned(member.server_index) &&
+          (is_complete || !member.is_voter || blocks_promotion)) {
         return remove_member(member);
       }
     }

@@ -3,14 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/text.h"
+#include "metadata/replica/connection_relay.h"
 #include "metadata/replica/group_formation.h"
 #include "metadata/replica/host_survey.h"
 #include "metadata/replica/leader_placement.h"
 #include "metadata/replica/membership_repair.h"
 #include "metadata/replica/node_driver.h"
 #include "metadata/replica/replica_status.h"
+#include "metadata/replica/slow_leader_detector.h"
 #include "metadata/replica/store_probe.h"
 #include "rpc/topology/topology.h"
 
@@ -21,6 +24,9 @@ constexpr Duration kMinReopenDelay = 500ms;
 constexpr Duration kMaxReopenDelay = 8s;
 constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kVoterPollInterval = 1s;
+// Below the timeouts of `status` and `ok-to-stop`.
+constexpr Duration kReplayTimeout = 750ms;
+constexpr Duration kReplayPollInterval = 5ms;
 
 template <typename T>
 Task<T> make_ready_task(T value) {
@@ -39,11 +45,16 @@ class ReplicaHost final : public Replica, private ReplicaContext {
         process_metrics_(environment.metrics),
         options_(std::move(options)),
         metrics_(environment.metrics, {{"shard", std::to_string(options_.shard_id)}}),
-        endpoint_(loop_, environment.transport),
+        client_message_count_(environment.metrics.add_counter(
+            "capfs_metadata_client_messages_total",
+            "Frames that the replicas of this server have received from clients")),
+        relay_(environment.transport, client_message_count_),
+        endpoint_(loop_, relay_),
         storage_(environment.disk, options_),
         state_machine_(*this, std::move(service_factories)),
         components_{loop_, endpoint_, options_, storage_, state_machine_, metrics_},
-        formation_(components_) {}
+        formation_(components_),
+        slow_leader_detector_(components_, client_message_count_) {}
 
   ~ReplicaHost() override {
     endpoint_.cancel_handlers();
@@ -216,7 +227,8 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     TaskScope background_tasks;
     background_tasks.spawn(repair_membership(components_, driver_.get(), get_incarnation()));
     background_tasks.spawn(report_possible_hosts(components_, driver_.get()));
-    background_tasks.spawn(balance_leadership(components_, driver_.get()));
+    background_tasks.spawn(balance_leadership(components_, driver_.get(), &slow_leader_detector_));
+    background_tasks.spawn(slow_leader_detector_.run(driver_.get()));
     background_tasks.spawn(replace_stalled_leader(components_, driver_.get()));
     if (opened.has_damaged_state) background_tasks.spawn(remove_damaged_state());
     Error error = co_await driver_->run();
@@ -262,6 +274,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   }
 
   void register_handlers() {
+    relay_.register_handlers(*this);
     endpoint_.register_message_handler<proto::ReplicationMessage>(
         {Role::kServer},
         [this](const RequestContext& context, const proto::ReplicationMessage& message) {
@@ -272,7 +285,10 @@ class ReplicaHost final : public Replica, private ReplicaContext {
         {Role::kServer}, [this](auto, auto request) {
           return answer_store_probe(&state_machine_.get_executor(), std::move(request));
         });
-    register_call({Role::kServer, Role::kAdministrator}, &ReplicaHost::report_status);
+    endpoint_
+        .register_call_handler<proto::GetReplicaStatusRequest, proto::GetReplicaStatusResponse>(
+            {Role::kServer, Role::kAdministrator},
+            std::bind_front(&ReplicaHost::report_status, this));
     register_call({Role::kAdministrator}, &ReplicaHost::override_restart_wait);
   }
 
@@ -292,11 +308,29 @@ class ReplicaHost final : public Replica, private ReplicaContext {
     return response;
   }
 
-  Result<proto::GetReplicaStatusResponse> report_status(
-      const proto::GetReplicaStatusRequest& request) {
+  // Returns false if this replica does not lead, and does not apply its present log in time. The
+  // number of entries would not tell: each takes between microseconds and seconds.
+  Task<bool> wait_for_replay() {
+    const TimePoint deadline = loop_.get_time() + kReplayTimeout;
+    raft::LogIndex required_index = std::numeric_limits<raft::LogIndex>::max();
+    while (driver_ && !is_leading()) {
+      const raft::Status status = driver_->get_status();
+      required_index = std::min(required_index, status.last_index);
+      if (status.applied_index >= required_index) break;
+      if (!status.leader_server_index || loop_.get_time() >= deadline) co_return false;
+      co_await sleep_for(loop_, kReplayPollInterval);
+    }
+    co_return true;
+  }
+
+  Task<Result<Reply<proto::GetReplicaStatusResponse>>> report_status(
+      RequestContext caller, proto::GetReplicaStatusRequest request) {
+    bool has_replayed = true;
+    if (caller.peer.role == Role::kAdministrator) has_replayed = co_await wait_for_replay();
     proto::GetReplicaStatusResponse status = get_status();
+    status.set_is_replaying(!has_replayed);
     if (request.include_metrics()) status.set_metrics_text(process_metrics_.format_text());
-    return status;
+    co_return Reply<proto::GetReplicaStatusResponse>{.body = std::move(status)};
   }
 
   Result<proto::OverrideRestartWaitResponse> override_restart_wait(
@@ -314,6 +348,8 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   Metrics& process_metrics_;
   ReplicaOptions options_;
   ReplicaMetrics metrics_;
+  Counter& client_message_count_;
+  ConnectionRelay relay_;
   RpcEndpoint endpoint_;
   ReplicaStorage storage_;
   proto::ReplicaIdentity identity_;
@@ -328,6 +364,7 @@ class ReplicaHost final : public Replica, private ReplicaContext {
   StateMachine state_machine_;
   ReplicaComponents components_;
   GroupFormation formation_;
+  SlowLeaderDetector slow_leader_detector_;
   TaskScope tasks_;
 };
 

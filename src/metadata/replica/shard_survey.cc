@@ -30,28 +30,39 @@ void find_leader(ShardSurvey& survey) {
 
 Task<> store_survey(Task<ShardSurvey> task, ShardSurvey* survey) { *survey = co_await task; }
 
-}  // namespace
-
 // The leader's view lags by an election timeout, so each voter must also have answered itself.
-std::optional<size_t> ShardSurvey::count_spare_voters(
-    const std::set<uint32_t>& stopping_indices) const {
-  if (!leader_index) return std::nullopt;
+std::optional<size_t> count_voters_above_majority(
+    const ShardSurvey& survey,
+    const std::function<bool(uint32_t, const proto::GetReplicaStatusResponse&)>& is_counted) {
+  if (!survey.leader_index) return std::nullopt;
   size_t voter_count = 0;
   size_t remaining_count = 0;
-  for (const proto::ReplicaMemberStatus& member : get_leader().members()) {
+  for (const proto::ReplicaMemberStatus& member : survey.get_leader().members()) {
     if (!member.is_voter()) continue;
     ++voter_count;
-    const auto entry = replicas.find(member.server_index());
-    if (member.is_caught_up() && !stopping_indices.contains(member.server_index()) &&
-        entry != replicas.end() && entry->second &&
+    const auto entry = survey.replicas.find(member.server_index());
+    if (member.is_caught_up() && entry != survey.replicas.end() && entry->second &&
         entry->second->replica_id() == member.replica_id() &&
-        !entry->second->is_waiting_after_restart()) {
+        !entry->second->is_waiting_after_restart() && is_counted(entry->first, *entry->second)) {
       ++remaining_count;
     }
   }
   const size_t majority_count = (voter_count / 2) + 1;
   if (remaining_count < majority_count) return std::nullopt;
   return remaining_count - majority_count;
+}
+
+}  // namespace
+
+std::optional<size_t> ShardSurvey::count_spare_voters(
+    const std::set<uint32_t>& stopping_indices) const {
+  return count_voters_above_majority(*this, [&](uint32_t server_index, const auto& replica) {
+    return !stopping_indices.contains(server_index) && !replica.is_replaying();
+  });
+}
+
+bool ShardSurvey::has_majority() const {
+  return count_voters_above_majority(*this, [](uint32_t, const auto&) { return true; }).has_value();
 }
 
 Task<ShardSurvey> survey_shard(EventLoop* loop, RpcEndpoint* endpoint, const ClusterConfig* config,

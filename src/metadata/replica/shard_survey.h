@@ -20,6 +20,8 @@ struct ShardSurvey {
   // Returns how many more up-to-date voters may fail, after those on `stopping_indices`, with a
   // majority left. Returns nullopt if there is no leader or no such majority.
   std::optional<size_t> count_spare_voters(const std::set<uint32_t>& stopping_indices = {}) const;
+  // True if the leader can commit. For that, a voter need not have applied its log.
+  bool has_majority() const;
 
   // By server index.
   std::map<uint32_t, Result<proto::GetReplicaStatusResponse>> replicas;

@@ -11,6 +11,7 @@
 #include "metadata/replica/replica_storage.h"
 #include "metadata/topology/creation_token.h"
 #include "metadata/topology/data_server_survey.h"
+#include "protocol/replica.pb.h"
 
 namespace capfs {
 namespace {
@@ -24,6 +25,11 @@ constexpr Duration kPollTimeout = 1s;
 constexpr Duration kConfirmationLifetime = 2s;
 constexpr Duration kMaxWaitDuration = 10s;
 constexpr Duration kRetryDelay = 1s;
+
+Task<Result<Reply<proto::PingServerResponse>>> answer_ping(RequestContext /*caller*/,
+                                                           proto::PingServerRequest /*request*/) {
+  co_return Reply<proto::PingServerResponse>();
+}
 
 // Returns those of `shard_ids` that have a directory.
 Result<std::vector<ShardId>> list_stored_shards(Disk& disk, std::vector<ShardId> shard_ids) {
@@ -112,6 +118,8 @@ ReplicaSupervisor::ReplicaSupervisor(EventLoop& loop, Transport& transport, Disk
       changed_(loop) {
   endpoint_.register_call_handler<proto::GetTopologyRequest, proto::GetTopologyResponse>(
       kAllRoles, [this](auto, auto request) { return serve_topology(std::move(request)); });
+  endpoint_.register_call_handler<proto::PingServerRequest, proto::PingServerResponse>(
+      {Role::kServer}, answer_ping);
   register_creation_token_handler(loop, endpoint_, disk);
 }
 

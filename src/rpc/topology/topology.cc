@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "protocol/data.pb.h"
 
 namespace capfs {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kMaxPollDuration = 2s;
 constexpr Duration kReplyTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kDataServerQueryInterval = 1s;
 constexpr Duration kErrorLogInterval = 10s;
 
 using ServerList = google::protobuf::RepeatedPtrField<proto::TopologyServer>;
@@ -104,6 +106,47 @@ ServerConfig select_next_server(const ClusterConfig& config, uint64_t& index) {
     const ServerConfig& server = config.metadata_servers[index++ % config.metadata_servers.size()];
     if (!server.is_removed()) return server;
   }
+}
+
+bool is_server_connected(const RpcEndpoint& endpoint, const ServerConfig& server) {
+  return !server.is_removed() &&
+         endpoint.get_connection_state(server.address, 0) == ConnectionState::kOpen;
+}
+
+// All known metadata servers may have been replaced while this process was paused or disconnected.
+// Unless one is connected, polls those that only a random data server knows. Does nothing without a
+// topology, because only its incarnation identifies the file system.
+Task<> poll_unknown_servers(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config) {
+  std::vector<ServerConfig> data_servers = config->data_servers;
+  std::erase_if(data_servers, std::mem_fn(&ServerConfig::is_removed));
+  if (config->topology_version == 0 || data_servers.empty() ||
+      std::ranges::any_of(config->metadata_servers, [&](const ServerConfig& server) {
+        return is_server_connected(*endpoint, server);
+      })) {
+    co_return;
+  }
+  proto::PingDataServerRequest request;
+  request.set_includes_file_system(true);
+  const auto reply = co_await endpoint->call<proto::PingDataServerResponse>(
+      data_servers[loop->generate_random() % data_servers.size()].address, std::move(request),
+      {.timeout = kReplyTimeout});
+  if (!reply) co_return;
+  std::vector<ServerConfig> servers = decode_servers(reply->body.metadata_servers());
+  std::erase_if(servers, [&](const ServerConfig& server) {
+    return server.is_removed() ||
+           std::ranges::any_of(config->metadata_servers, [&](const ServerConfig& known) {
+             return !known.is_removed() && known.address == server.address;
+           });
+  });
+  if (servers.empty()) co_return;
+  size_t remaining_count = servers.size();
+  const Promise<> completion(*loop);
+  TaskScope polls;
+  for (const ServerConfig& server : servers) {
+    polls.spawn(report_poll(poll_server(endpoint, config, server.address, 0s, kReplyTimeout),
+                            &remaining_count, completion));
+  }
+  co_await completion.wait();
 }
 
 }  // namespace
@@ -208,10 +251,17 @@ Task<Result<void>> fetch_topology(EventLoop* loop, RpcEndpoint* endpoint, Cluste
 
 Task<> follow_topology(EventLoop* loop, RpcEndpoint* endpoint, ClusterConfig* config,
                        std::function<void()> handle_confirmation) {
+  TaskScope search;
+  TimePoint search_time = loop->get_time();
   for (uint64_t index = loop->generate_random();;) {
     const ServerConfig server = select_next_server(*config, index);
     while (co_await wait_for_change(loop, endpoint, config, server)) {
       if (handle_confirmation) handle_confirmation();
+    }
+    if (search.get_task_count() == 0 &&
+        loop->get_time() >= search_time + kDataServerQueryInterval) {
+      search_time = loop->get_time();
+      search.spawn(poll_unknown_servers(loop, endpoint, config));
     }
     co_await sleep_for(*loop, kRetryDelay);
   }
@@ -225,7 +275,19 @@ TopologyRefresher::TopologyRefresher(EventLoop& loop, RpcEndpoint& endpoint, Clu
       backoff_(loop, kRetryDelay, get_poll_duration(config)) {}
 
 void TopologyRefresher::request_refresh() {
-  if (tasks_.get_task_count() == 0) tasks_.spawn(poll_next_server());
+  if (tasks_.get_task_count() == 0) return tasks_.spawn(poll_next_server());
+  // The polled server may be dead, and the only known one that has answered may fail before the
+  // timeout. A second poll goes to a connected server, so it costs no handshake.
+  const std::vector<ServerConfig>& servers = config_.metadata_servers;
+  const auto is_connected = [&](uint64_t index) {
+    return is_server_connected(endpoint_, servers[index % servers.size()]);
+  };
+  if (tasks_.get_task_count() > 1 || is_connected(server_index_ - 1)) return;
+  for (size_t offset = 0; offset < servers.size(); ++offset) {
+    if (!is_connected(server_index_ + offset)) continue;
+    server_index_ += offset;
+    return tasks_.spawn(poll_next_server());
+  }
 }
 
 Task<> TopologyRefresher::poll_next_server() {
@@ -233,7 +295,14 @@ Task<> TopologyRefresher::poll_next_server() {
   const bool is_current = co_await wait_for_change(&loop_, &endpoint_, &config_,
                                                    select_next_server(config_, server_index_));
   if (is_current || config_.topology_version != initial_version) co_return backoff_.reset_delay();
-  co_await sleep_for(loop_, backoff_.take_delay());
+  const Duration delay = backoff_.take_delay();
+  // Only once the backoff has grown, so that a short outage costs the data servers nothing. The
+  // search must not delay the next poll.
+  TaskScope search;
+  if (delay >= get_poll_duration(config_) / 2) {
+    search.spawn(poll_unknown_servers(&loop_, &endpoint_, &config_));
+  }
+  co_await sleep_for(loop_, delay);
 }
 
 }  // namespace capfs

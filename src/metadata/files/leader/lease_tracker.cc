@@ -22,6 +22,10 @@ constexpr int kMaxInheritedAgePercent = 20;
 constexpr int kMaxDisconnectedLeaseCount = 30;
 // Of the lease. Three regular renewals are missing then, and no session has been evicted yet.
 constexpr int kUnreachablePercent = 70;
+// Of the lease. The last renewals before a fault that affects all clients are at most 20% apart.
+constexpr int kMinorityLagPercent = 25;
+// Of the lease. A transfer of the leadership at kUnreachablePercent would have ended the term.
+constexpr int kMajorityRelayPercent = 75;
 constexpr size_t kMaxMisdirectedOpeningCount = 16'384;
 // A client repeats an opening after at most one call timeout for each replica.
 constexpr Duration kMisdirectedOpeningLifetime = 60s;
@@ -103,11 +107,40 @@ void LeaseTracker::inherit_session(SessionId session_id, Duration min_age,
   add_session(session_id);
   const Duration age = std::min(min_age, lease_duration_ * kMaxInheritedAgePercent / 100);
   Lease& lease = leases_.at(session_id);
+  lease.is_inherited = true;
   lease.renewal_time -= age;
   lease.request_deadline -= age;
   if (max_lease_duration > lease_duration_) {
     lease.min_end_time = get_running_time() + max_lease_duration;
   }
+}
+
+// Both clocks omit pauses, so an age is never above the real one.
+std::map<SessionId, Duration> LeaseTracker::list_lease_ages() const {
+  std::map<SessionId, Duration> ages;
+  for (const auto& [session_id, lease] : leases_) {
+    const Duration age = std::min(get_running_time() - lease.renewal_time,
+                                  lease_duration_ - (lease.expiry - get_elapsed_time()));
+    const bool is_fault_of_client = has_missed_renewal(lease) && !are_renewals_late_ &&
+                                    running_time_ >= lease.misdirection_end_time &&
+                                    running_time_ >= lease.min_end_time;
+    ages[session_id] =
+        is_fault_of_client ? age : std::min(age, lease_duration_ * kMaxInheritedAgePercent / 100);
+  }
+  return ages;
+}
+
+void LeaseTracker::inherit_lease_age(SessionId session_id, Duration age) {
+  const auto entry = leases_.find(session_id);
+  if (entry == leases_.end() || !entry->second.is_inherited) return;
+  Lease& lease = entry->second;
+  age = std::min(age, lease_duration_);
+  lease.renewal_time = std::min(lease.renewal_time, get_running_time() - age);
+  lease.request_deadline =
+      std::min(lease.request_deadline, loop_.get_time() - age + lease_duration_);
+  if (age <= lease_duration_ * kMaxInheritedAgePercent / 100) return;
+  lease.receipt_time = std::min(lease.receipt_time, loop_.get_time() - age);
+  lease.expiry = std::min(lease.expiry, get_elapsed_time() - age + lease_duration_);
 }
 
 void LeaseTracker::postpone_disconnected_sessions(
@@ -158,6 +191,34 @@ bool LeaseTracker::is_leader_unreachable() const {
   return unreachable_count > 0 && 2 * unreachable_count >= leases_.size() + opening_count;
 }
 
+Duration LeaseTracker::find_majority_contact_time() const {
+  if (leases_.empty()) return {};
+  std::vector<Duration> times;
+  times.reserve(leases_.size());
+  for (const auto& [session_id, lease] : leases_) times.push_back(lease.contact_time);
+  const auto median = times.begin() + ((std::ssize(times) - 1) / 2);
+  std::ranges::nth_element(times, median);
+  return *median;
+}
+
+// The clients of an overloaded leader also ask the other replicas. Relays would add to its load.
+bool LeaseTracker::needs_session_relay(SessionId session_id, Duration majority_contact_time) const {
+  const auto entry = leases_.find(session_id);
+  if (entry == leases_.end() || are_renewals_late_) return false;
+  const Duration contact_time = entry->second.contact_time;
+  return majority_contact_time - contact_time > lease_duration_ * kMinorityLagPercent / 100 ||
+         running_time_ - contact_time > lease_duration_ * kMajorityRelayPercent / 100;
+}
+
+bool LeaseTracker::needs_opening_relay(uint64_t key, Duration majority_contact_time) const {
+  const auto entry = misdirected_openings_.find(key);
+  if (entry == misdirected_openings_.end() || are_renewals_late_) return false;
+  const auto [first_time, last_time] = entry->second;
+  return std::min(last_time, majority_contact_time) - first_time >
+             lease_duration_ * kMinorityLagPercent / 100 ||
+         last_time - first_time > lease_duration_ * kMajorityRelayPercent / 100;
+}
+
 bool LeaseTracker::has_older_chunks(uint64_t map_version) const {
   return std::ranges::any_of(
       leases_, [&](const auto& entry) { return entry.second.oldest_map_version < map_version; });
@@ -197,6 +258,7 @@ Result<void> LeaseTracker::renew_lease(const proto::RenewSessionRequest& request
         session_id, *stuck_inode_id, lease_duration_ / 1ms);
   }
   const std::optional<Duration> delay = measure_delay(request);
+  lease.is_inherited = false;
   lease.receipt_time = loop_.get_time();
   const TimePoint send_time = lease.receipt_time - delay.value_or(0s);
   if (delay) input_watermark_ = std::max(input_watermark_, send_time);
@@ -227,12 +289,15 @@ bool LeaseTracker::has_expired(const Lease& lease, Duration elapsed_time) const 
          running_time_ - lease.renewal_time >= kMaxSilentLeaseCount * lease_duration_;
 }
 
-// The queues in front of the leader keep their order. So once a later renewal of another session
-// has arrived, the missing one is not waiting in them.
 bool LeaseTracker::is_silent(const Lease& lease) const {
   return running_time_ >= lease.min_end_time &&
-         running_time_ - lease.renewal_time >= lease_duration_ &&
-         input_watermark_ - lease.receipt_time >= lease_duration_ * kMissedRenewalPercent / 100;
+         running_time_ - lease.renewal_time >= lease_duration_ && has_missed_renewal(lease);
+}
+
+// The queues in front of the leader keep their order. So once a later renewal of another session
+// has arrived, the missing one is not waiting in them.
+bool LeaseTracker::has_missed_renewal(const Lease& lease) const {
+  return input_watermark_ - lease.receipt_time >= lease_duration_ * kMissedRenewalPercent / 100;
 }
 
 // Real time is the fastest of the clocks, so the deadline never follows the expiry.

@@ -41,6 +41,12 @@ class LeaseTracker {
   // Like add_session(), for a session of an earlier term. No lease of such a term began within the
   // last `min_age`, or is longer than `max_lease_duration`.
   void inherit_session(SessionId session_id, Duration min_age, Duration max_lease_duration);
+  // For the next term: a time for each session within which no lease of it began, in this term or
+  // an earlier one. It omits a silence that may be this leader's fault.
+  std::map<SessionId, Duration> list_lease_ages() const;
+  // Takes an age from the directly preceding term. Ignores a session that has renewed in this term,
+  // or is unknown.
+  void inherit_lease_age(SessionId session_id, Duration age);
   void remove_session(SessionId session_id) { leases_.erase(session_id); }
   // Call at each tick while the server delays handshakes. Lengthens the leases of the sessions
   // without a connection, whose renewals may be waiting for one. They cannot have received an
@@ -55,6 +61,12 @@ class LeaseTracker {
   void record_opening(uint64_t key) { misdirected_openings_.erase(key); }
   // True if at least half of the sessions and openings reach another replica, but not this one.
   bool is_leader_unreachable() const;
+  // Returns the latest time by which more than half of the sessions were heard. Takes linear time.
+  Duration find_majority_contact_time() const;
+  // For a session or an opening that reaches another replica. True if it should reach this one
+  // through a relay: others do reach it, or no successor has taken over.
+  bool needs_session_relay(SessionId session_id, Duration majority_contact_time) const;
+  bool needs_opening_relay(uint64_t key, Duration majority_contact_time) const;
 
   // Returns true if a session may commit a chunk that it sends under a map below `map_version`.
   bool has_older_chunks(uint64_t map_version) const;
@@ -104,6 +116,7 @@ class LeaseTracker {
     bool has_locks = false;  // As of that renewal.
     bool was_renewal_late = false;
     TimePoint request_deadline;
+    bool is_inherited = false;  // No renewal of this term has succeeded.
     bool is_renewable = true;
     bool is_eviction_queued = false;
     uint64_t oldest_map_version = 0;  // As in RenewSessionRequest.
@@ -126,6 +139,7 @@ class LeaseTracker {
   bool has_expired(const Lease& lease, Duration elapsed_time) const;
   bool is_live(const Lease& lease) const;
   bool is_silent(const Lease& lease) const;
+  bool has_missed_renewal(const Lease& lease) const;
 
   EventLoop& loop_;
   Duration lease_duration_;

@@ -1,5 +1,9 @@
 #include "metadata/files/leader/renewal_relay.h"
 
+#include <algorithm>
+
+#include "metadata/replica/connection_relay.h"
+
 namespace capfs::files {
 
 RenewalRelay::RenewalRelay(ReplicaContext& context,
@@ -18,14 +22,19 @@ void RenewalRelay::record_report(const proto::MisdirectedRenewals& message) {
   erase_old_reports();
   const TimePoint now = context_.get_loop().get_time();
   ReportTimes& times = report_times_[message.server_index()];
-  for (const SessionId session_id : message.session_ids()) times.sessions[session_id] = now;
-  for (const uint64_t key : message.opening_keys()) times.openings[key] = now;
+  const auto record_values = [&](auto& reports, const auto& values, const auto& connection_ids) {
+    for (int index = 0; index < std::min(values.size(), connection_ids.size()); ++index) {
+      reports[values[index]] = {now, connection_ids[index]};
+    }
+  };
+  record_values(times.sessions, message.session_ids(), message.session_connection_ids());
+  record_values(times.openings, message.opening_keys(), message.opening_connection_ids());
 }
 
 void RenewalRelay::erase_old_reports() {
   const TimePoint min_time =
       context_.get_loop().get_time() - (context_.get_config().lease_duration / 2);
-  const auto is_old = [min_time](const auto& entry) { return entry.second < min_time; };
+  const auto is_old = [min_time](const auto& entry) { return entry.second.time < min_time; };
   for (auto& [server_index, times] : report_times_) {
     std::erase_if(times.sessions, is_old);
     std::erase_if(times.openings, is_old);
@@ -44,17 +53,68 @@ std::set<uint32_t> RenewalRelay::list_reachable_servers(size_t session_count) {
   return server_indices;
 }
 
-void RenewalRelay::report_renewal(SessionId session_id) {
-  add_to_report(unreported_session_ids_, session_id);
+void RenewalRelay::request_relays(const LeaseTracker& leases) {
+  erase_old_reports();
+  const ClusterConfig& config = context_.get_config();
+  std::optional<Duration> majority_contact_time;
+  for (auto& [server_index, times] : report_times_) {
+    proto::StartRelays message;
+    const auto add_connections = [&](std::map<uint64_t, Report>& reports, auto needs_relay) {
+      for (auto& [value, report] : reports) {
+        if (!report.connection_id) continue;
+        if (!majority_contact_time) majority_contact_time = leases.find_majority_contact_time();
+        if (!(leases.*needs_relay)(value, *majority_contact_time)) continue;
+        message.add_connection_ids(*report.connection_id);
+        report.connection_id.reset();
+      }
+    };
+    add_connections(times.sessions, &LeaseTracker::needs_session_relay);
+    add_connections(times.openings, &LeaseTracker::needs_opening_relay);
+    if (message.connection_ids().empty() || server_index >= config.metadata_servers.size())
+      continue;
+    message.set_server_index(context_.get_server_index());
+    context_.get_endpoint().send(config.get_replica_address(server_index, context_.get_shard_id()),
+                                 message, {.priority = Priority::kHigh});
+  }
 }
 
-void RenewalRelay::report_opening(uint64_t key) { add_to_report(unreported_opening_keys_, key); }
+void RenewalRelay::announce_leader(
+    const std::function<std::set<ConnectionId>()>& list_attached_connections) {
+  const TimePoint now = context_.get_loop().get_time();
+  if (now < announcement_time_ + context_.get_config().lease_duration) return;
+  announcement_time_ = now;
+  RpcEndpoint& endpoint = context_.get_endpoint();
+  const std::vector<ConnectionId> connection_ids = endpoint.list_client_connections();
+  if (std::ranges::none_of(connection_ids, ConnectionRelay::is_relayed)) return;
+  const std::set<ConnectionId> attached_ids = list_attached_connections();
+  if (std::ranges::none_of(attached_ids, ConnectionRelay::is_relayed)) return;
+  proto::ElectionNotice notice;
+  notice.set_shard_id(context_.get_shard_id());
+  notice.set_is_sender_leading(true);
+  for (const ConnectionId connection_id : connection_ids) {
+    if (ConnectionRelay::is_relayed(connection_id) || attached_ids.contains(connection_id))
+      continue;
+    endpoint.send(connection_id, notice, {.priority = Priority::kHigh});
+  }
+}
 
-void RenewalRelay::add_to_report(std::set<uint64_t>& values, uint64_t value) {
+void RenewalRelay::report_renewal(SessionId session_id, ConnectionId connection_id) {
+  add_to_report(unreported_session_ids_, session_id, connection_id);
+}
+
+void RenewalRelay::report_opening(uint64_t key, ConnectionId connection_id) {
+  add_to_report(unreported_opening_keys_, key, connection_id);
+}
+
+void RenewalRelay::add_to_report(std::map<uint64_t, ConnectionId>& values, uint64_t value,
+                                 ConnectionId connection_id) {
   constexpr size_t kMaxValueCount = 16'384;
-  if (!context_.find_leader_server_index() || values.size() >= kMaxValueCount) return;
+  if (!context_.find_leader_server_index() || values.size() >= kMaxValueCount ||
+      ConnectionRelay::is_relayed(connection_id)) {
+    return;
+  }
   const bool is_first = unreported_session_ids_.empty() && unreported_opening_keys_.empty();
-  values.insert(value);
+  values[value] = connection_id;
   if (is_first) tasks_.spawn(send_report());
 }
 
@@ -64,10 +124,14 @@ Task<> RenewalRelay::send_report() {
   proto::MisdirectedRenewals message;
   message.set_incarnation(context_.get_incarnation());
   message.set_server_index(context_.get_server_index());
-  message.mutable_session_ids()->Assign(unreported_session_ids_.begin(),
-                                        unreported_session_ids_.end());
-  message.mutable_opening_keys()->Assign(unreported_opening_keys_.begin(),
-                                         unreported_opening_keys_.end());
+  for (const auto& [session_id, connection_id] : unreported_session_ids_) {
+    message.add_session_ids(session_id);
+    message.add_session_connection_ids(connection_id);
+  }
+  for (const auto& [key, connection_id] : unreported_opening_keys_) {
+    message.add_opening_keys(key);
+    message.add_opening_connection_ids(connection_id);
+  }
   unreported_session_ids_.clear();
   unreported_opening_keys_.clear();
   const std::optional<uint32_t> leader_index = context_.find_leader_server_index();

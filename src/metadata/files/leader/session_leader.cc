@@ -76,6 +76,7 @@ void SessionLeader::start_term() {
                                   get_max_lease_duration(session));
     track_session(session);
   }
+  lease_handover_.start_term(term_->leases);
   revoke_timer_.start_term();
   for (const auto& step : term_->lookups->get_holders().log_awaited_holders()) {
     term_->proposals.add_transaction_step(step);
@@ -132,6 +133,7 @@ void SessionLeader::count_admission(ProposalQueue::Admission admission) {
 void SessionLeader::end_term() {
   if (!term_) return;
   for (const auto& entry : sessions_.get_sessions()) term_->events.detach(entry.first);
+  lease_handover_.end_term();
   term_.reset();
   metrics_.set_overloaded(false);
   revoke_timer_.end_term();
@@ -220,11 +222,11 @@ Result<const Session*> SessionLeader::authenticate(const PeerIdentity& peer,
                     handle.session_id(), context_.get_shard_id(), escape_bytes(peer.name));
 }
 
-void SessionLeader::record_opening(uint64_t key) {
+void SessionLeader::record_opening(uint64_t key, ConnectionId connection_id) {
   if (term_) {
     term_->leases.record_opening(key);
   } else {
-    renewal_relay_.report_opening(key);
+    renewal_relay_.report_opening(key, connection_id);
   }
 }
 
@@ -278,7 +280,7 @@ Task<Result<proto::OpenSessionResponse>> SessionLeader::open_session(
 Task<Result<proto::RenewSessionResponse>> SessionLeader::renew_session(
     RequestContext context, proto::RenewSessionRequest request) {
   if (!term_ && find_own_session(context.peer, request.session()) != nullptr) {
-    renewal_relay_.report_renewal(request.session().session_id());
+    renewal_relay_.report_renewal(request.session().session_id(), context.connection_id);
   }
   // The client has lost its leader and asks every replica. Waiting for the election spares it the
   // polling. But the last leader is asked first, and must not delay the search.
@@ -516,6 +518,7 @@ Task<> SessionLeader::run_lease_timer() {
           "its clients cannot reach this server",
           renewal_relay_.list_reachable_servers(sessions_.get_sessions().size()));
     }
+    if (!has_handshake_backlog) maintain_relays();
     update_credits();
     metrics_.set_overloaded(is_overloaded());
     revoke_timer_.publish_oldest_age();
@@ -532,6 +535,17 @@ void SessionLeader::postpone_disconnected_sessions() {
   const absl::flat_hash_set<ConnectionId> connection_ids(list.begin(), list.end());
   term_->leases.postpone_disconnected_sessions([&](SessionId session_id) {
     return connection_ids.contains(find_connection(session_id).value_or(0));
+  });
+}
+
+void SessionLeader::maintain_relays() {
+  renewal_relay_.request_relays(term_->leases);
+  renewal_relay_.announce_leader([this] {
+    std::set<ConnectionId> connection_ids;
+    for (const auto& entry : sessions_.get_sessions()) {
+      connection_ids.insert(find_connection(entry.first).value_or(0));
+    }
+    return connection_ids;
   });
 }
 

@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "metadata/files/leader/event_sender.h"
 #include "metadata/files/leader/file_metrics.h"
+#include "metadata/files/leader/lease_handover.h"
 #include "metadata/files/leader/lease_tracker.h"
 #include "metadata/files/leader/lookup_server.h"
 #include "metadata/files/leader/proposal_queue.h"
@@ -40,7 +41,7 @@ class SessionLeader {
   // True if the shard refuses its first session because no server has the creation token.
   Task<bool> lacks_creation_token();
   // Call for each OpenSessionRequest, also if it is refused, and also outside a term.
-  void record_opening(uint64_t key);
+  void record_opening(uint64_t key, ConnectionId connection_id);
   Task<Result<proto::OpenSessionResponse>> open_session(RequestContext context,
                                                         proto::OpenSessionRequest request);
   Task<Result<proto::RenewSessionResponse>> renew_session(RequestContext context,
@@ -115,6 +116,7 @@ class SessionLeader {
   Task<> run_event_delivery();
   void send_election_notices(Duration suspension);
   void postpone_disconnected_sessions();
+  void maintain_relays();
   void queue_evictions();
   LookupServer::Handlers make_lookup_handlers();
   void count_admission(ProposalQueue::Admission admission);
@@ -143,6 +145,7 @@ class SessionLeader {
   FirstSessionGuard first_session_guard_{context_};
   Duration lease_duration_;
   RenewalRelay renewal_relay_;
+  LeaseHandover lease_handover_{context_};
   std::optional<Term> term_;
   bool are_proposals_suspended_ = false;
   TimePoint term_end_time_ = TimePoint::min();
