@@ -23,6 +23,7 @@
 #include "client/write/range_copier.h"
 #include "client/write/rename_publisher.h"
 #include "client/write/write_once.h"
+#include "protocol/limits.h"
 #include "protocol/write_once.h"
 #include "rpc/revocation_follower.h"
 #include "rpc/topology/topology.h"
@@ -594,8 +595,17 @@ Task<Result<uint64_t>> Client::copy_range(CopyRequest request) {
   CAPFS_CO_RETURN_IF_ERROR(components_->writer.admit_change(*file->inode));
   if (components_->quotas.may_limit(*file->inode)) {
     CAPFS_CO_ASSIGN_OR_RETURN(
-        request.size, co_await components_->quotas.admit_copy(source->inode, file->inode,
-                                                              request.offset, request.size));
+        uint64_t byte_count, co_await components_->quotas.admit_copy(source->inode, file->inode,
+                                                                     request.offset, request.size));
+    // The segments of a leading hole need no allowance.
+    if (byte_count < request.size) {
+      const auto data_offset =
+          co_await seek(request.source_handle, request.source_offset, SeekTarget::kData);
+      const uint64_t hole_end = data_offset ? data_offset->value_or(source->inode->get_size()) : 0;
+      const uint64_t hole_bytes = hole_end - std::min(hole_end, request.source_offset);
+      byte_count += hole_bytes / kSegmentSize * kSegmentSize;
+    }
+    request.size = std::min(request.size, byte_count);
   }
   const Result<uint64_t> size = co_await components_->copier.copy_range(source, file, request);
   if (size) components_->kernel_cache.invalidate_attributes(file->inode->id);

@@ -443,8 +443,11 @@ Task<Result<void>> Flusher::commit_segments(const Flush* flush, std::span<Segmen
   for (const auto& [begin, end, piece] : writes.dirty_data.find_pieces(0, kUnboundedEnd)) {
     if (!committed_chunks.contains(piece.chunk.get())) add_affected_range(begin, end, size, intent);
   }
-  if (writes.may_commit_release && writes.is_content_final && intent.empty() &&
-      lost_ranges.empty() && inode.program_handle_count == 0) {
+  // With a release, `has_writable_handle` cannot report a write after the removal.
+  const bool reports_removed_file =
+      inode.attributes.is_written_after_removal() && inode.writable_handle_count > 0;
+  if (writes.may_commit_release && !reports_removed_file && writes.is_content_final &&
+      intent.empty() && lost_ranges.empty() && inode.program_handle_count == 0) {
     commit.set_releases_write_bits(true);
     commit.set_has_writable_handle(inode.writable_handle_count > 0);
     writes.is_release_sent = true;

@@ -15,6 +15,8 @@ constexpr size_t kMaxAllowanceCount = 2 * kMaxQuotaCount;
 // Overwrites use the allowance up without raising the usage. This bounds the rate of their commits
 // and queries near the limit.
 constexpr uint64_t kMinByteAllowance = 256 * kKiB;
+// For a quota in the trash, whose limits return with a restore.
+constexpr QuotaAllowance kRemovedQuotaAllowance{kMinByteAllowance, /*file_count=*/16};
 constexpr size_t kMaxClosedFileCount = 64;
 constexpr Duration kReleaseTimeout = 1s;
 constexpr Duration kReleasePollInterval = 10ms;
@@ -263,6 +265,9 @@ Task<Result<void>> QuotaGuard::deduct_current(InodePointer inode, QuotaAllowance
       }
       if (is_committed && reported.file_count > 0) {
         allowance.file_count = std::max<uint64_t>(allowance.file_count, 1);
+      }
+      if (!quota.has_limits() && !report->is_partial() && quota.quota_id() != kRemovedTreeId) {
+        allowance = kRemovedQuotaAllowance;
       }
     }
     if (try_deduct(quota_ids, demand)) co_return Result<void>();

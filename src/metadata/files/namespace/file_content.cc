@@ -251,9 +251,10 @@ Result<proto::Attributes> apply_valid_commit(NamespaceStore& store, proto::Attri
     if (inode.link_count() == 0 && inode.has_inherited_quotas() && change.added_bytes > 0) {
       inode.set_is_written_after_removal(true);
     }
-  } else if (!commit.has_writable_handle()) {
-    if (commit.releases_write_bits()) inode.clear_is_written_after_removal();
-  } else if (change.added_bytes > 0 && has_applicable_quotas(inode) && is_unreachable(inode)) {
+  } else if (commit.releases_write_bits()) {
+    if (!commit.has_writable_handle()) inode.clear_is_written_after_removal();
+  } else if (commit.has_writable_handle() && change.added_bytes > 0 &&
+             has_applicable_quotas(inode) && is_unreachable(inode)) {
     inode.set_is_written_after_removal(true);
   }
   apply_buffered_attributes(commit, inode);

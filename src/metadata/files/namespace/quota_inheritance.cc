@@ -49,7 +49,13 @@ InodeId find_source_directory(const proto::SessionRequest& request, const Attrib
 
 Result<void> check_linked_file(const NamespaceView& store, const proto::SessionRequest& request,
                                const Attributes& file, const Attributes& parent) {
-  if (list_applicable_quotas(file) == list_applicable_quotas(parent)) return {};
+  // A restored tree has kRemovedTreeId until the scan arrives, which is no border of a quota.
+  const auto list_real_quotas = [](const Attributes& inode) {
+    std::vector<QuotaId> quota_ids = list_applicable_quotas(inode);
+    std::erase(quota_ids, kRemovedTreeId);
+    return quota_ids;
+  };
+  if (list_real_quotas(file) == list_real_quotas(parent)) return {};
   // A scan may have reached only one of them, so the ancestors decide.
   const auto source_quota_ids =
       list_ancestor_quotas(store, find_source_directory(request, file, parent.inode_id()));

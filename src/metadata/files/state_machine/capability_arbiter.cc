@@ -336,13 +336,14 @@ void CapabilityArbiter::reduce_holder(SessionId session_id, InodeId inode_id,
     }
   }
 
-  // A removed file counts for its quotas only until its last writer has closed it.
-  const CapabilityTable::Filter writers{.any_bits = kWrite | kOpenWriter, .max_count = 1};
-  if ((old_holder.bits & writers.any_bits) != 0 && (remaining.bits & writers.any_bits) == 0 &&
+  // A removed file counts for its quotas only until a writer closes it. The kOpenWriter of another
+  // session may have outlasted its handle, and that session's next write resumes the count.
+  constexpr CapabilityBits kWriterBits = kWrite | kOpenWriter;
+  if ((old_holder.bits & kWriterBits) != 0 && (remaining.bits & kWriterBits) == 0 &&
       has_feature(format_version_, CommandFeature::kRemovedFileQuotas)) {
     if (Result<proto::Attributes> inode = store_.get_inode(inode_id);
         inode && inode->is_written_after_removal() &&
-        tables_.capabilities.find_holders(inode_id, writers).empty()) {
+        !tables_.capabilities.has_other_holder(inode_id, session_id, kWrite)) {
       inode->clear_is_written_after_removal();
       store_.put_inode(*inode);
     }
