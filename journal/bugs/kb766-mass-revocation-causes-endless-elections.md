@@ -27,7 +27,7 @@ A `LogHolders` step now also costs in proportion to its sessions.
 **Cost.** A change to a file or directory with more than 8 holders waits behind all deferred ones of its shard. If dead clients fill the limit, about one such change per second starts until their eviction.
 Namespace format 7 gains three fields.
 
-**Measured** with 300 clients and 305,000 revokes, on an overloaded machine: the removal took 12 s, and the longest command 72 ms of CPU time.
+**Measured.** [At full size](../removal-at-full-size.md), one shard had no election instead of 249, and the removal took 25 s. With 300 clients and 305,000 revokes, on an overloaded machine, the removal took 12 s, and the longest command 72 ms of CPU time.
 Another run, at a load average near 40 on 8 cores, took 36 s and had one election, whose cause is unknown. The successor finished the removal.
 
 **Test.** `RevokeAdmissionTest.*`, `DeferredRevokes/RandomStateTest.*`, `Simulation.DeferredRevokes`, `CapabilityModel.*` with `DEFERRED_REVOKES`, and the mutation `admit-all-revokes`.
