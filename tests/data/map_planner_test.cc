@@ -217,6 +217,7 @@ TEST(MapPlannerTest, EachUnfilledSpareIsASourceUntilItIsAbandonedOrHasACompleteS
     planned.apply_plan();
     EXPECT_EQ(get_predecessors(), expected_indexes);
   }
+  ASSERT_FALSE(get_member().former_spare_indexes().empty());
   const ServerIndex abandoned_index = get_member().former_spare_indexes(0);
   planned.verdicts[abandoned_index].is_abandoned = true;
   planned.apply_plan();

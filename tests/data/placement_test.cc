@@ -1,5 +1,4 @@
 #include "data/data_cluster.h"
-#include "metadata/cluster_map/map_planner.h"
 
 namespace capfs {
 namespace {
@@ -54,17 +53,16 @@ TEST(PlacementTest, FullServerThatIsAloneInItsDomainRefusesNoWrite) {
 }
 
 TEST(PlacementTest, WriteWaitsForTheOverflowCopysetIfTheMapLacksTheFullServers) {
-  DataCluster cluster({.data_server_count = 12, .server_options = {.reserved_bytes = 0}});
-  const proto::ClusterMap map = cluster.get_map();
-  const ServerSet large_indexes{0, 1, 3};
-  for (const proto::Copyset& copyset : map.copysets())
-    ASSERT_NE(get_member_set(copyset), large_indexes);
-  for (ServerIndex index = 0; index < 12; ++index) {
-    if (!large_indexes.contains(index)) set_capacity(cluster, index, kMaxChunkSize + kMiB);
-  }
-  cluster.get_world().advance_time(2s);
-  for (int count = 0; count < 200; ++count) ASSERT_OK(cluster.write_chunk(kChunkSize));
-  EXPECT_GT(cluster.get_map().copysets_size(), map.copysets_size());
+  // Server 2 is alone in its failure domain, and so a member of every copyset.
+  DataCluster cluster({.data_server_count = 5,
+                       .failure_domain_count = 3,
+                       .server_options = {.reserved_bytes = 0},
+                       .map_options = {.allows_shared_domains = true}});
+  cluster.write_chunks(1, 1000);
+  const int copyset_count = cluster.get_map().copysets_size();
+  set_capacity(cluster, 2, 1);
+  EXPECT_OK(cluster.write_chunk(kChunkSize));
+  EXPECT_EQ(cluster.get_map().copysets_size(), copyset_count + 1);
 }
 
 TEST(PlacementTest, StatusCountsTheCopysetsForWhichNoDestinationHasRoom) {
