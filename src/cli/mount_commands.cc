@@ -10,6 +10,7 @@
 #include "cli/monitoring/metrics_server.h"
 #include "cli/mounted_files.h"
 #include "fuse/control.h"
+#include "fuse/mount/mount_point.h"
 #include "protocol/client_name.h"
 #include "protocol/entry_name.h"
 
@@ -47,17 +48,40 @@ Result<void> leave_working_directory(MountOptions& options) {
         &process_options.pid_file}) {
     if (path->empty() || path->is_absolute()) continue;
     std::error_code error;
-    const std::filesystem::path absolute_path = std::filesystem::absolute(*path, error);
+    std::filesystem::path absolute_path = std::filesystem::current_path(error);
     if (error) return make_system_error(error.value(), "cannot find the working directory");
+    // The working directory has no symbolic link, so each leading ".." can be resolved lexically.
+    auto component = path->begin();
+    for (; component != path->end() && (*component == "." || *component == ".."); ++component) {
+      if (*component == "..") absolute_path = absolute_path.parent_path();
+    }
+    for (; component != path->end(); ++component) absolute_path /= *component;
     *path = absolute_path;
   }
   return check_system_call(chdir("/"), "enter", "/");
+}
+
+// The new daemon uses these paths before it serves. It would wait for itself if one led through
+// the mount, by ".." or a symbolic link. The later use of a path reports the errors.
+void resolve_daemon_paths(MountProcessOptions& options) {
+  const auto resolve_path = [](const std::filesystem::path& path) {
+    std::error_code error;
+    std::filesystem::path resolved_path = std::filesystem::weakly_canonical(path, error);
+    return error ? path : resolved_path;
+  };
+  options.cache_directory = resolve_path(options.cache_directory);
+  options.mount_point =
+      fuse::resolve_mount_point(options.mount_point).value_or(options.mount_point);
+  if (!options.pid_file.empty()) {
+    options.pid_file = resolve_path(options.pid_file.parent_path()) / options.pid_file.filename();
+  }
 }
 
 Result<void> run_mount(const MountOptions& command_options) {
   MountOptions options = command_options;
   if (options.process_options.should_take_over) {
     CAPFS_RETURN_IF_ERROR(leave_working_directory(options));
+    resolve_daemon_paths(options.process_options);
   }
   MountProcessOptions process_options = options.process_options;
   CAPFS_RETURN_IF_ERROR(check_client_name(process_options.client_options.client_name));

@@ -1,5 +1,7 @@
 #include "cli/takeover.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -9,6 +11,7 @@
 #include <sys/syscall.h>
 
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/log.h"
@@ -19,6 +22,7 @@
 #include "fuse/caller/process_inspection.h"
 #include "fuse/handlers/request_router.h"
 #include "fuse/mount/mount_point.h"
+#include "fuse/mount/mount_table.h"
 
 namespace capfs {
 namespace {
@@ -85,10 +89,69 @@ Result<void> check_descriptor_limit(uint64_t successor_limit) {
 }
 
 // With an empty `path`, it examines `descriptor` itself. Needs no reply for that file's attributes.
-bool is_on_device(int descriptor, const std::filesystem::path& path, dev_t device_number) {
+std::optional<dev_t> find_file_device(int descriptor, const std::filesystem::path& path) {
   struct statx status{};
-  return statx(descriptor, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
-         makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
+  if (statx(descriptor, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) {
+    return std::nullopt;
+  }
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+bool is_on_device(int descriptor, const std::filesystem::path& path, dev_t device_number) {
+  return find_file_device(descriptor, path) == device_number;
+}
+
+// Returns the layers of an overlayfs, or the backing file of an EROFS or a loop device.
+std::vector<std::string> list_backing_paths(dev_t device_number) {
+  std::vector<std::string> paths;
+  // The second name is for a partition.
+  for (const char* name : {"loop", "../loop"}) {
+    std::ifstream attribute(fmt::format("/sys/dev/block/{}:{}/{}/backing_file",
+                                        major(device_number), minor(device_number), name));
+    if (std::string path; std::getline(attribute, path)) paths.push_back(path);
+  }
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    // The type, the source and the options follow the separator.
+    const auto separator = std::ranges::find(fields, "-");
+    if (fields.size() < 3 || fields.end() - separator < 4 ||
+        fuse::parse_device_number(fields[2]) != device_number) {
+      continue;
+    }
+    std::vector<std::string> words;
+    if (separator[1] == "erofs") words = {separator[2]};
+    if (separator[1] == "overlay") words = absl::StrSplit(separator[3], absl::ByAnyChar("=:,"));
+    for (const std::string& word : words) {
+      if (std::string path; word.starts_with('/') && absl::CUnescape(word, &path)) {
+        paths.push_back(path);
+      }
+    }
+  }
+  return paths;
+}
+
+// True if the file system of `file_device` is that of `mount_device`, or is stacked on it.
+bool depends_on_device(std::optional<dev_t> file_device, dev_t mount_device) {
+  std::set<dev_t> visited_devices;
+  for (std::vector pending_devices{file_device}; !pending_devices.empty();) {
+    const std::optional<dev_t> device = pending_devices.back();
+    pending_devices.pop_back();
+    if (device == mount_device) return true;
+    if (!device || !visited_devices.insert(*device).second) continue;
+    for (const std::string& path : list_backing_paths(*device)) {
+      pending_devices.push_back(find_file_device(AT_FDCWD, path));
+    }
+  }
+  return false;
+}
+
+// True if the lookup or the use of the canonical `directory` needs the mount.
+bool passes_through_mount(std::filesystem::path directory, dev_t mount_device) {
+  for (; directory.has_relative_path(); directory = directory.parent_path()) {
+    if (depends_on_device(find_file_device(AT_FDCWD, directory), mount_device)) return true;
+  }
+  return false;
 }
 
 // The new daemon would wait for itself at each use of a file of its mount, and keep that busy. This
@@ -98,23 +161,32 @@ Result<void> exclude_files_of_mount(const MountProcessOptions& options, dev_t de
     return make_error(ErrorCode::kInvalidArgument,
                       "the new process needs {}, which is on the mount", name);
   };
-  const std::string device =
-      fmt::format("{:02x}:{:02x}", major(device_number), minor(device_number));
+  std::set<dev_t> checked_devices;
   std::ifstream mappings("/proc/self/maps");
   for (std::string line; std::getline(mappings, line);) {
     std::istringstream fields(line);
     std::string ignored_field;
-    std::string mapped_device;
+    uint32_t major_number = 0;
+    uint32_t minor_number = 0;
+    char ignored_colon = 0;
     std::string path;
-    fields >> ignored_field >> ignored_field >> ignored_field >> mapped_device >> ignored_field;
-    if (mapped_device != device) continue;
+    fields >> ignored_field >> ignored_field >> ignored_field >> std::hex >> major_number >>
+        ignored_colon >> minor_number >> ignored_field;
+    const dev_t device = makedev(major_number, minor_number);
+    if (!checked_devices.insert(device).second || !depends_on_device(device, device_number)) {
+      continue;
+    }
     std::getline(fields >> std::ws, path);
     return refuse(fmt::format("the program file \"{}\"", escape_bytes(path)));
   }
-  if (is_on_device(STDERR_FILENO, "", device_number)) return refuse("its standard error");
-  if (!options.pid_file.empty() &&
-      is_on_device(AT_FDCWD, options.pid_file.parent_path(), device_number)) {
+  if (depends_on_device(find_file_device(STDERR_FILENO, ""), device_number)) {
+    return refuse("its standard error");
+  }
+  if (passes_through_mount(options.pid_file.parent_path(), device_number)) {
     return refuse("its --pid-file");
+  }
+  if (passes_through_mount(options.cache_directory, device_number)) {
+    return refuse("the path of its --cache-directory");
   }
   for (const uint32_t number :
        fuse::list_numbered_entries("/proc/self/fd").value_or(std::vector<uint32_t>())) {

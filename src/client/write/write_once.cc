@@ -36,6 +36,17 @@ struct RetimedWrites final : UntrackedWrites {
   proto::FileTime time;
 };
 
+// Returns a copy of `writes` if that is a RetimedWrites, and else a wrapper that reports `time`.
+std::shared_ptr<RetimedWrites> make_retimed_writes(
+    const std::shared_ptr<const UntrackedWrites>& writes, const proto::FileTime& time) {
+  const auto* earlier = dynamic_cast<const RetimedWrites*>(writes.get());
+  auto retimed = std::make_shared<RetimedWrites>();
+  retimed->writes = earlier != nullptr ? earlier->writes : writes;
+  retimed->last_write_time = earlier != nullptr ? earlier->last_write_time : time;
+  retimed->time = earlier != nullptr ? earlier->time : time;
+  return retimed;
+}
+
 }  // namespace
 
 Task<Result<void>> announce_writable_open(NamespaceOperations* names, InodePointer inode) {
@@ -149,24 +160,28 @@ Task<Result<void>> withdraw_untracked_writes(InodeTable* inodes, std::shared_ptr
 }
 
 void send_untracked_write_time(const InodePointer& inode) {
-  if (!inode->write_once.untracked_writes) return;
-  inode->writes.modification_time =
-      inode->write_once.untracked_writes->get_status().modification_time;
+  std::shared_ptr<const UntrackedWrites>& writes = inode->write_once.untracked_writes;
+  if (!writes) return;
+  // Records the last write that precedes the release, and so each change by another client.
+  auto retimed = make_retimed_writes(writes, writes->get_status().modification_time);
+  const proto::FileTime write_time = retimed->writes->get_status().modification_time;
+  if (!is_same_time(write_time, retimed->last_write_time)) {
+    retimed->last_write_time = write_time;
+    retimed->time = write_time;
+  }
+  inode->writes.modification_time = retimed->time;
+  writes = std::move(retimed);
   inode->writes.is_modification_time_sent = false;
   send_modification_time(inode);
 }
 
-// The old attributes have the time of send_untracked_write_time(), or of an earlier call.
+// The old attributes can have the time of a commit that precedes send_untracked_write_time(), so
+// they give `last_write_time` only if discard_reported_time() has removed the recorded one.
 void observe_reported_time(CachedInode& inode, const proto::FileTime& time) {
   std::shared_ptr<const UntrackedWrites>& writes = inode.write_once.untracked_writes;
   const proto::FileTime& old_time = inode.attributes.modification_time();
   if (!writes || has_bits(inode.held_bits, kBuffer) || is_same_time(old_time, time)) return;
-  const auto* earlier = dynamic_cast<const RetimedWrites*>(writes.get());
-  auto retimed = std::make_shared<RetimedWrites>();
-  retimed->writes = earlier != nullptr ? earlier->writes : writes;
-  retimed->last_write_time = earlier != nullptr && is_same_time(earlier->time, old_time)
-                                 ? earlier->last_write_time
-                                 : old_time;
+  auto retimed = make_retimed_writes(writes, old_time);
   retimed->time = time;
   writes = std::move(retimed);
 }

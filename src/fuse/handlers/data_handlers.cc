@@ -95,9 +95,9 @@ HandlerTask DataHandlers::read_direct(Request* request, NodePointer node, ReadRe
 
 HandlerTask DataHandlers::read_pages(Request* request, NodePointer node, ReadRequest read) {
   // From splice() on a descriptor that was opened with O_DIRECT. No passthrough write would
-  // invalidate the pages.
+  // invalidate the pages. After EINVAL, programs fall back to read().
   if (node->is_spooled()) {
-    co_return make_error(ErrorCode::kIoError, "the spooled inode_id={} has no pages",
+    co_return make_error(ErrorCode::kInvalidArgument, "the spooled inode_id={} has no pages",
                          node->inode_id);
   }
   const CacheableRequestScope scope(context_.nodes, *node);
