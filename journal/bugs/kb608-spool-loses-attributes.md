@@ -10,5 +10,5 @@
 
 **Rejected.** Exempting the copier's writes from the removal: the kernel remembers that an inode has no capability, and does not learn of another mount's `setxattr`. A later write would then keep the privilege.
 
-**Costs.** A revoke of a spooled file has one more commit. `O_DIRECT` reads of such a file are FUSE round trips, and `splice` from that descriptor fails with `EIO` once `fcntl` has cleared the flag.
+**Costs.** A revoke of a spooled file has one more commit. `O_DIRECT` reads of such a file are FUSE round trips, and `splice` from that descriptor [fails](kb844-spool-fails-sendfile.md) once `fcntl` has cleared the flag.
 If `fcntl` sets the flag after the open, the kernel still requires alignment.

@@ -4,21 +4,18 @@
 Correct: sendfile and copy_file_range copy the bytes, or give EINVAL, after which programs fall back to read.
 WITHOUT_TRIGGER=1 writes the file without a spool.
 """
-import fcntl
 import os
 
 from harness import Cluster, Result, compare_values, get_outcome, run_reproduction
 from support_operations import HAS_TRIGGER
-from support_spooling import DEV_OPTIONS, create_file, prepare_directories, set_program_name
+from support_spooling import DEV_OPTIONS, create_file, open_with_cleared_direct_flag, prepare_directories, set_program_name
 
 
 def check_behavior(cluster: Cluster) -> Result:
     local, _ = prepare_directories(cluster)
     if not HAS_TRIGGER:
         set_program_name("unspooled")
-    os.write(create_file(local / "file"), b"content")
-    source = os.open(local / "file", os.O_RDONLY | os.O_DIRECT)
-    fcntl.fcntl(source, fcntl.F_SETFL, 0)
+    source = open_with_cleared_direct_flag(local / "file")
     destination = create_file(cluster.mounts[0] / "copy")
     outcomes = {get_outcome(os.sendfile, destination, source, 0, 7),
                 get_outcome(os.copy_file_range, source, destination, 7, 0, 0)}

@@ -1,6 +1,7 @@
 """Shared by the reproductions of spooled writes. See docs/protocol/write-once.md."""
 import ctypes
 import mmap
+import fcntl
 import os
 import random
 from pathlib import Path
@@ -52,3 +53,11 @@ def map_file(descriptor: int, size: int) -> int:
     LIBC.mmap.restype = ctypes.c_void_p
     return int(LIBC.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor,
                          ctypes.c_long(0)))
+
+
+def open_with_cleared_direct_flag(path):
+    """Writes b"content" to the new file `path`, and returns a reader that was opened with O_DIRECT and has lost that flag."""
+    os.write(create_file(path), b"content")
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    return descriptor
