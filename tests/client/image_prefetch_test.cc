@@ -120,6 +120,12 @@ TEST_F(ImagePrefetchTest, WritableImageNeedsMoreReads) {
 }
 
 TEST_F(ImagePrefetchTest, CompressibleChunksAreReadFromMemory) {
+  // Until the reader has measured a fast link, it assembles some chunks, which are not encoded.
+  ASSERT_OK(read_file(get_reader(), "/image"));
+  ASSERT_OK(get_reader().run(get_reader().get_client().get_cache().clear_entries()));
+  const Metrics& metrics = get_reader().get_metrics();
+  const double disk_hit_count =
+      metrics.get_value("capfs_cache_reads_total", {{"result", "disk_hit"}});
   for (uint64_t offset = 0; offset < 8 * kMiB; offset += kReadSize) {
     std::fill_n(&image[offset + (kReadSize / 8)], kReadSize / 8 * 7, '\0');
   }
@@ -130,8 +136,7 @@ TEST_F(ImagePrefetchTest, CompressibleChunksAreReadFromMemory) {
   get_world().advance_time(1s);
   ASSERT_EQ(get_prefetched_bytes(), 8 * kMiB);
   read_scattered_blocks(100, 8 * kMiB);
-  const Metrics& metrics = get_reader().get_metrics();
-  EXPECT_EQ(metrics.get_value("capfs_cache_reads_total", {{"result", "disk_hit"}}), 0);
+  EXPECT_EQ(metrics.get_value("capfs_cache_reads_total", {{"result", "disk_hit"}}), disk_hit_count);
   EXPECT_LT(metrics.get_value("capfs_cache_memory_bytes"), 4 * kMiB);
 }
 

@@ -152,34 +152,41 @@ using BusySwarmTest = ClientFixture;
 TEST_F(BusySwarmTest, MembersShortenTheirQueuesWhileTheyFetchSmallFiles) {
   constexpr size_t kReaderCount = 8;
   constexpr int kRoundCount = 8;
-  start_cluster(
-      {.client_count = 1 + kReaderCount, .client_options = {.readers_per_data_server = 0}});
-  save_file(get_writer(), "/large", generate_bytes(64 * kMiB));
-  std::vector<PendingTask<Result<std::string>>> reads;
-  for (size_t index = 1; index <= kReaderCount; ++index) {
-    SimulatedClient& client = cluster->get_client(index);
-    cluster->get_network().set_host_rate(client.get_host().get_name(), 50 * kMiB);
-    reads.push_back(client.start(client.read_file("/large")));
-  }
-  const Duration start_time = get_world().get_time();
-  get_world().advance_time(300ms);
+  // The first small fetch shortens the window, and the queue then has to drain.
+  constexpr int kWarmUpRoundCount = 2;
+  // The mean of one seed varies between 12 and 46 ms.
+  constexpr uint64_t kSeedCount = 4;
   Duration total_latency{};
-  for (int round = 0; round < kRoundCount; ++round) {
-    const std::string path = fmt::format("/small-{}", round);
-    const std::string data = generate_bytes(200 * kKiB);
-    save_file(get_writer(), path, data);
-    const Duration read_time = get_world().get_time();
-    EXPECT_TRUE(has_content(read_file(get_reader(), path), data));
-    total_latency += get_world().get_time() - read_time;
-    get_world().advance_time(30ms);
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    start_cluster({.seed = seed,
+                   .client_count = 1 + kReaderCount,
+                   .client_options = {.readers_per_data_server = 0}});
+    save_file(get_writer(), "/large", generate_bytes(64 * kMiB));
+    std::vector<PendingTask<Result<std::string>>> reads;
+    for (size_t index = 1; index <= kReaderCount; ++index) {
+      SimulatedClient& client = cluster->get_client(index);
+      cluster->get_network().set_host_rate(client.get_host().get_name(), 50 * kMiB);
+      reads.push_back(client.start(client.read_file("/large")));
+    }
+    const Duration start_time = get_world().get_time();
+    get_world().advance_time(300ms);
+    for (int round = 0; round < kRoundCount; ++round) {
+      const std::string path = fmt::format("/small-{}", round);
+      const std::string data = generate_bytes(200 * kKiB);
+      save_file(get_writer(), path, data);
+      const Duration read_time = get_world().get_time();
+      EXPECT_TRUE(has_content(read_file(get_reader(), path), data));
+      if (round >= kWarmUpRoundCount) total_latency += get_world().get_time() - read_time;
+      get_world().advance_time(30ms);
+    }
+    for (const auto& read : reads) {
+      ASSERT_TRUE(get_world().run_until_complete(read));
+      EXPECT_OK(read.get_result());
+    }
+    EXPECT_LT((get_world().get_time() - start_time) / 1ms, 1900) << "seed=" << seed;
   }
-  // With the usual window, the mean is 42 ms and the large reads take 1,635 ms.
-  EXPECT_LT(total_latency / kRoundCount / 1ms, 30);
-  for (const auto& read : reads) {
-    ASSERT_TRUE(get_world().run_until_complete(read));
-    EXPECT_OK(read.get_result());
-  }
-  EXPECT_LT((get_world().get_time() - start_time) / 1ms, 1900);
+  // With the usual window, the mean is 65 ms and the large reads take 1,635 ms.
+  EXPECT_LT(total_latency / (kSeedCount * (kRoundCount - kWarmUpRoundCount)) / 1ms, 30);
 }
 
 TEST_F(BusySwarmTest, MemberFetchesASmallFileInRanges) {
