@@ -47,6 +47,8 @@ TEST_F(CrossShardTest, LowBitsOfInodeIdsDifferAcrossShards) {
 
 TEST_F(CrossShardTest, FollowerForwardsTransactionAroundFailedLinkBetweenLeaders) {
   add_file("/1/file", 1);
+  // The shards move to their preferred leaders, which are different servers.
+  get_world().advance_time(30s);
   const std::string source_host = cluster->find_leader_host(1)->get_name();
   const std::string destination_host = cluster->find_leader_host(2)->get_name();
   ASSERT_NE(source_host, destination_host);
