@@ -471,7 +471,10 @@ Result<void> run_expire(const TreeOptions& options) {
 
   ExpiryChecks checks(*session, loop, client->get_client(), needs_uses(options),
                       options.administrator.timeout);
-  const int64_t start_time_ns = session->get_caller().get_loop().get_wall_time_ns();
+  int64_t start_time_ns = session->get_caller().get_loop().get_wall_time_ns();
+  if (options.max_bytes > 0) {
+    CAPFS_ASSIGN_OR_RETURN(start_time_ns, session->run(checks.read_start_time_ns()));
+  }
   const int64_t min_use_time_ns = get_min_use_time_ns(options, start_time_ns);
   ExpiryUnits units(options.unit_depth, min_use_time_ns);
   CAPFS_ASSIGN_OR_RETURN(const ExpiryKey cutoff,

@@ -49,6 +49,20 @@ Result<void> ExpiryChecks::commit_changes(std::vector<ScannedEntry>& entries) {
   return has_writer ? reread_entries(entries) : Result<void>();
 }
 
+Task<Result<int64_t>> ExpiryChecks::read_start_time_ns() {
+  Administrator& administrator = session_.get_administrator();
+  int64_t time_ns = administrator.get_loop().get_wall_time_ns();
+  proto::CollectUsesRequest request;
+  request.set_reads_only_time(true);
+  for (ShardId shard_id = 0; shard_id < administrator.get_config().shard_count; ++shard_id) {
+    CAPFS_CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await administrator.call_shard<proto::CollectUsesResponse>(shard_id, request));
+    time_ns = std::min(time_ns, response.wall_time_ns());
+  }
+  co_return time_ns;
+}
+
 Task<Result<void>> ExpiryChecks::collect_uses(ShardId shard_id) {
   Administrator& administrator = session_.get_administrator();
   TimePoint deadline = administrator.get_loop().get_time() + timeout_;

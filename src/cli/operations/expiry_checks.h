@@ -21,6 +21,8 @@ class ExpiryChecks {
         counts_reads_(counts_reads),
         timeout_(timeout) {}
 
+  // Returns the least wall time of this machine and the leaders, which no later use precedes.
+  Task<Result<int64_t>> read_start_time_ns();
   // Starts a new period. Each shard collects the uses at most once in a period.
   void invalidate_uses() { collected_shard_ids_.clear(); }
   // Makes `entries` cover every use before the current period. Those that are gone are erased.

@@ -129,6 +129,9 @@ Task<Result<proto::CollectUsesResponse>> UseTracker::collect_uses(
   CAPFS_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   if (!term_) co_return make_term_error();
   EventLoop& loop = context_.get_loop();
+  proto::CollectUsesResponse response;
+  response.set_wall_time_ns(loop.get_wall_time_ns());
+  if (request.reads_only_time()) co_return response;
   if (term_->first_round == 0) {
     // The rounds of other terms are outside this range.
     term_->last_round = loop.generate_random() / 2;
@@ -136,7 +139,6 @@ Task<Result<proto::CollectUsesResponse>> UseTracker::collect_uses(
   }
   const bool is_repeated =
       request.round() >= term_->first_round && request.round() <= term_->last_round;
-  proto::CollectUsesResponse response;
   response.set_round(is_repeated ? request.round() : ++term_->last_round);
 
   proto::UseCollectionNotice notice;
