@@ -358,7 +358,11 @@ TEST_F(LargeGroupTest, RestartBeforeTheAddedReplicasHaveJoinedElectsALeader) {
   request.mutable_set_shards()->set_replica_count(3);
   ASSERT_OK(run(administrator->change_topology(request)));
   get_world().advance_time(2s);
-  for (size_t index = 0; index < 3; ++index) cluster->start_metadata_server(index);
+  // An added server needs the topology of the first one in order to start.
+  for (size_t index = 0; index < 3; ++index) {
+    cluster->start_metadata_server(index);
+    get_world().advance_time(100ms);
+  }
   expect_save_within(get_writer(), "/file-0", kLeaseDuration);
   finish_changes();
 }

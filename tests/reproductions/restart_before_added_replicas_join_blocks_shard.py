@@ -9,7 +9,7 @@ With WITHOUT_TRIGGER=1, the new servers start and join before the restart.
 import os
 import time
 
-from harness import Result, run_reproduction, wait_until, write_synced
+from harness import Result, require_condition, run_reproduction, wait_until, write_synced
 from support_operations import HAS_TRIGGER, query_json, run_administrator_command, start_processes, stop_processes
 
 OLD_COUNT, NEW_COUNT = (3, 7) if os.environ.get("CASE") == "7" else (1, 3)
@@ -30,7 +30,11 @@ def check_behavior(cluster):
         run_administrator_command(cluster, "progress", "--wait")
     time.sleep(1)
     stop_processes(cluster, OLD_NAMES)
-    start_processes(cluster, OLD_NAMES + NEW_NAMES)
+    start_processes(cluster, OLD_NAMES)
+    # An added server needs the topology of an old one in order to start.
+    require_condition(wait_until(lambda: any(replica["state"] in ("waiting", "leader") for replica in query_json(
+        cluster, "status")["shards"][0]["replicas"]), TIMEOUT_SECONDS), "no old server has started")
+    start_processes(cluster, NEW_NAMES)
     is_available = wait_until(lambda: time.sleep(0.5) or query_json(cluster, "status")["metadata"]["is_available"],
                               TIMEOUT_SECONDS)
     return Result(is_available, f"a leader within {TIMEOUT_SECONDS} s",
