@@ -53,4 +53,5 @@ Three had inherited an ignored `SIGINT`, which the runner now resets. Four excee
 
 **Result.** The whole run of e6c7fbd5 took 71 minutes, with a cached release build and about a third of the ASan build cached. 5,128 jobs passed, and only the set-up of the `syncfs` script failed.
 The serial scripts then had an idle clang-tidy beside them, as they do now. The overlap with them, the shorter ASan selection and the skip of `pin_limit_ends_session` came after that run.
-With them, **a run with empty caches is estimated at 77 minutes, and has not been measured.**
+With them, a run of 1addd0f2 with empty caches took **53 minutes** on another machine with 8 cores, where 77 had been estimated.
+One [cluster check](bugs/cluster-check-is-inconclusive-under-load.md) failed in it, so 8 clusters now run at once instead of 10.

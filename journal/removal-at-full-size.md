@@ -11,6 +11,7 @@
 | The same | 220 files, each cached by almost all clients | 0 | 22 |
 | The same | The leader is killed 4 s into the removal | 1 | 26 |
 | The same | All clients are paused for 15 s during the load | 0 | 6 |
+| f5cce8c1 | As it is | 0 | 21 |
 
-No run had a wrong or failed call. In the last, all 3,000 sessions expired as they must, and the longest call took 34 s.
+No run had a wrong or failed call. After the pause, all 3,000 sessions expired as they must, and the longest call took 34 s.
 A shard ends about 26,000 grants per second, so a cache of millions of grants takes minutes to remove. Sixteen shards on separate machines were not repeated.

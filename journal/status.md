@@ -1,6 +1,6 @@
 # Status
 
-Main is 0.5.0 with fixes of lost data and of overload, and changes for speed. It has the wire protocol `capfs/6`, namespace format 7 and backup format 4, which have no fixtures yet.
+Main is 0.5.0 with fixes of lost data, limits and wrong answers, and changes for speed. It has the wire protocol `capfs/6`, namespace format 7, cluster map format 2 and backup format 4, which have no fixtures yet.
 
 ## Bugs
 
@@ -8,13 +8,15 @@ Main is 0.5.0 with fixes of lost data and of overload, and changes for speed. It
 
 | State | Bugs |
 |---|---|
-| Fixed | KB36, KB485, KB539, KB550 to KB598 without those below, KB609, KB612, KB628 to KB631, KB641, KB650 to KB653, KB655, KB660, KB662 to KB664, KB675 to KB677, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB741 to KB744, KB750, KB752, KB759, KB760 |
-| Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB568, KB569, KB571, KB578, KB585, KB591, KB611, KB619, KB639, KB691, KB704, KB713, KB723, KB724, KB725, KB730, KB761, KB763 |
-| An attempt failed | KB1; KB387, whose fix was undone |
-| Lost data or a wrong answer, with a fix left to try | KB17, KB18, KB381, KB45 without tracepoints, KB654, KB656, KB721, KB733, KB740, KB745, KB751, KB762 |
-| Not begun | KB541, KB599 to KB608, KB610, KB613 to KB618, KB620 to KB627, KB632 to KB638, KB640, KB661, KB678, KB679, KB731, KB764, KB765, and **KB766, which stops the cluster** |
-| Open without an expected-failure test | KB5, KB26, KB28, KB35, KB37, KB38, KB84, KB131, KB141, KB170, KB272, KB331, KB537, KB538, KB764 to KB766, and each remainder whose row says so |
+| Fixed | KB36, KB485, KB539, KB541, KB550 to KB633 without those below, KB635 to KB641 without KB637 and KB639, KB650 to KB653, KB655, KB656, KB660 to KB664, KB675 to KB678, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB733, KB741 to KB745, KB750, KB752, KB759, KB760, KB762, KB766, KB767, KB780, KB800, KB811 to KB813, KB820 to KB822, KB825 to KB827, KB829 to KB834, KB840, KB841, KB845, KB850 |
+| Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB538, KB568, KB569, KB571, KB578, KB585, KB591, KB605 (KB786), KB608 (KB842, KB844), KB611, KB613, KB617 to KB620, KB626 (KB852, KB853), KB627, KB633 (KB843), KB639, KB691, KB704, KB713, KB723 to KB725, KB730, KB731, KB761, KB763, KB810, KB823 (KB851), KB828 |
+| Narrowed; the manual has the remainder | KB637, KB679. KB484 is assumed to be KB621 |
+| An attempt failed | KB1; KB387, whose fix was undone; KB801, whose fix is incomplete and delays bursts |
+| Lost data or a wrong answer, with a fix left to try | KB3, KB4 and KB222 (the server's rule), KB7, KB17, KB18, KB45 without tracepoints, KB310, KB381, KB480, KB537, KB654, KB721, KB724, KB740, KB751, KB801, KB823, KB828, KB842, KB851 |
+| Not begun | KB634, KB764, KB765, KB785, KB824, KB852, KB853 |
+| Open without an expected-failure test | KB5, KB26, KB28, KB35, KB37, KB38, KB84, KB131, KB141, KB170, KB272, KB331, KB537, KB538, KB764, KB765, and each remainder whose row says so |
 
+KB618 needed no change of the product: its script had omitted `--max-kernel-inodes`.
 Two fixes needed a flag: `recover --accept-zeros` and `--allow-ineffective-msync`.
 
 ## Independent tests
@@ -31,23 +33,31 @@ Each was run by a model on unchanged binaries. New bugs have not stopped appeari
 | The fixes of mappings and the watchdog (KB740 to KB745) | 6 | 3 |
 | The second fixes of the trash (KB750 to KB752) | 3 | 2 |
 | The fixes of KB713, KB724, KB741, KB752 and KB485 (KB760 to KB764) | 5 | 0 |
+| 1addd0f2: the changes for speed (KB800, KB801); recorded histories (KB810 to KB813); operators' tools (KB820 to KB829) | 2; 4; 10 | KB800, KB825 |
+| The fixes of quotas and unbounded steps (KB830 to KB834) | 5 | 5 |
+| The fixes of takeovers, spools and backups (KB840 to KB845) | 6 | 1 |
+| The fixes of repair, leadership and tools (KB850 to KB853) | 4 | 0 |
 
-A recorded run of 10 minutes on an intermediate commit had 334,597 operations, 127 kills and 81 takeovers. It found no old byte, no zeros and no lost synced write.
-Its 40 violations were 31 of KB711, 5 of KB653, 2 of KB24, 1 of KB33 and one short append. It was not repeated after those fixes.
+Eight recorded runs of 1addd0f2 had 166,063 operations, with five replicas, subtree certificates, changes of membership and power losses. They found no old byte, no zeros and no lost synced write.
+Another of 320 s, on the fixes of restarts, had 69,860 calls, 31 takeovers and 34 crashes, and showed only KB24. No recorded run has the final code.
 
 ## Not verified
 
 - On [separate machines](peak-load.md#power-losses), the last shard had a leader 17 s after a power loss of all metadata servers, where 5 s are required. Five times the data servers' capacity did not run there.
 - Spin has neither KB591's rule for progress, nor KB578's for restarts, nor that for a backlog of handshakes.
-- No independent test has run the changes for speed, the fixes of KB750, KB759 and KB763, or KB591's, KB675's and KB712's last changes.
+- No independent test has seen the fixes of KB750, KB759, KB763, KB830 to KB834, KB840 to KB845 and KB850. Those of KB610, KB613, KB614, KB620, KB623 to KB625, KB632, KB636, KB656, KB678, KB679, KB731, KB733, KB745, KB766, KB767, KB780, KB800, KB811 to KB813, KB822, KB825 to KB827 and KB829 were at most read.
+- KB766's fix ran with 3,000 clients [on one shard of one machine](removal-at-full-size.md), and KB613's not at full size. The simulator has no work limit for a step. Millions of files and the loss of a rack at the peak did not run.
+- The quota fixes gave `has_writable_handle` and `last_ancestor_ids` a second meaning each. Separate fields would be safer, and must come before format 7 is released. `fsck` does not recompute a usage.
+- The mutation `admit-all-revokes` applies, but was not run.
 - `scripts/test-kernels.sh` was not run, and restarts have not run under systemd.
 - KB560's first script passes with 0.5.0 too; `recover_leaves_gap_of_interrupted_flush.py` is deterministic.
 - Several workarounds in the known issues are read from the code.
 
 ## Weak tests
 
-- `.ci/run` takes [an estimated 77 minutes](ci-time.md#eight-cores) on 8 cores with empty caches. 35 simulated tests run there only without ASan, and six loads are skipped. Four of them passed on 32 cores with all or most of the speed changes, except as the next row says; the other two last passed on 8.
-- `data_server_overload_does_not_end.py` failed in 3 of 12 runs on 32 cores, with and without the speed changes (KB611).
+- `.ci/run` takes [about 55 minutes](ci-time.md#eight-cores) on 8 cores. 35 simulated tests run there only without ASan, and seven loads are skipped. Five of them passed on 32 cores at f5cce8c1; `pin_limit_ends_session` and the load of `expire` were not repeated.
+- `data_server_overload_does_not_end.py` passed its 3 runs at f5cce8c1, but had failed 3 of 12 earlier ones, and nothing addressed that (KB611).
+- The cause of [an inconclusive cluster check](bugs/cluster-check-is-inconclusive-under-load.md) is known only by exclusion.
 - No second reader has checked the runner's changes, the skips, four rewritten tests of the image prefetch, or the paused backup's `CASE=rename`.
 - `docs/clones.md` said that a clone fetches only the blocks that are read. The prefetch of 0.5.0 already fetched more, and the page now says so.
 - Ten expected failures that depend on the scheduling or on a duration were marked as races after two had passed in CI. CI does not notice their fix, and a second reader found that weaker.
@@ -133,15 +143,14 @@ These are single runs on a loaded machine:
 | Foundation | ID-mapped mounts (KB342). `.ci/run` misses its times. `SizeSynchronizer` and `client.cc` are not split, and the capability state of `CachedInode` is public |
 | Scale | One log writer and message batch for each server; small-file jobs (`ci_jobs.py` was not run); the hot directory; `fsck` within 1 GB; placement groups for repairs; automatic rebalancing; several disks; 10 million chunks; 10,000 clients |
 | Jobs survive | Rolling upgrades, and writers that survive a partition. Restarts and takeovers have no Spin model, did not reach 1,000 under the recorder, and have not run under systemd |
-| Space and undo | Built. The trash, use reports and backups are not in the seeded workload. S3 was tested only with SeaweedFS over HTTP, and that test skips unless `CAPFS_TEST_SEAWEEDFS` is set. `expire` was not timed, and no test kills it |
+| Space and undo | Built. The trash, use reports and backups are not in the seeded workload. S3 was tested only with SeaweedFS over HTTP. `expire` was not timed, and no test kills it |
 
 ## Noticed in 0.5.0
 
 [Its release check](release-check-0.5.0.md) has the long recorded run. Three of 10,000 seeds failed with `--reconfigure` (KB537, KB538).
 
-- Quotas are enforced by the mounts. Mapped and spooled writes count, but are never refused. In the simulator's quota seeds, the checker accepts any `EDQUOT`; it also accepts any refused copy.
+- Quotas are enforced by the mounts. Mapped and spooled writes count, but are never refused. The simulator's checker accepts any refused copy.
 - If a worker dies together with a leader, a change in a directory whose listing it cached waits for a lease. 0.4.0's default did not.
-- After KB540's fix, a copyset with two unfilled spares can be unwritable for the replacement delay.
 - Under the farm's load, a backlog grew for 30 s, and seven leaders changed without a fault. Both are unexplained; those servers were losing half their cores to their hosts.
 - `HiddenCallerTest.CopyFindsNoOldEndOfFileWhileAnotherThreadUpdatesTheSize` hung once while its binaries were being linked. The cause is unconfirmed.
 - At loads of 200 and more, `directory_listings_exceed_memory_limit` and `fallocate_of_set_id_file_gets_eperm` timed out, and `deferred_handshakes_evict_clients`, which needs the machine to itself, evicted clients.
@@ -152,7 +161,7 @@ These are single runs on a loaded machine:
 
 ## Next steps
 
-1. KB766, and then the other limits (KB613 to KB627). KB613 and the metadata servers' load are also what the peak's p99 waits for.
-2. The lost data with a fix left to try, KB731 and KB730; quotas and the other wrong answers.
-3. An independent test of the speed changes: `stat` of a new small file from another mount with full or paused data servers, an overwrite during an image's prefetch, a tiny memory cache, and bursty readers.
-4. Repeat the recorded run, the kernel tests and the six large loads on the final commit.
+1. The lost data and wrong answers with a fix left to try: KB828, KB801, KB721, KB654, KB751, KB823, and the server's rule for frozen machines.
+2. Independent tests of the fixes that none has run, above all those of leadership. Then KB852, KB634, and expected failures for the rows without one.
+3. The weak tests, fixtures for the new formats, and the last checks: a recorded run of 30 minutes, 10,000 seeds, the mutations, the kernel tests, and restarts under systemd.
+4. The runs of [the farm's faults](peak-load.md#power-losses) on separate machines, with KB613's fix.
