@@ -8,7 +8,7 @@ Main is 0.5.0 with fixes of lost data, limits and wrong answers, and changes for
 
 | State | Bugs |
 |---|---|
-| Fixed | KB36, KB485, KB539, KB541, KB550 to KB633 without those below, KB635 to KB641 without KB637 and KB639, KB650 to KB653, KB655, KB656, KB660 to KB664, KB675 to KB678, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB733, KB741 to KB745, KB750, KB752, KB759, KB760, KB762, KB766, KB767, KB780, KB800, KB811 to KB813, KB820 to KB822, KB825 to KB827, KB829 to KB834, KB840, KB841, KB845, KB850 |
+| Fixed | KB36, KB485, KB539, KB541, KB550 to KB633 without those below, KB635 to KB641 without KB637 and KB639, KB650 to KB653, KB655, KB656, KB660 to KB664, KB675 to KB678, KB680, KB681, KB690, KB700 to KB712 without KB704, KB720, KB722, KB726, KB727, KB732, KB733, KB741 to KB745, KB750, KB752, KB759, KB760, KB762, KB766 to KB768, KB780, KB800, KB811 to KB813, KB820 to KB822, KB825 to KB827, KB829 to KB834, KB840, KB841, KB845, KB850 |
 | Narrowed; the remainder has a row | KB19, KB45, KB130, KB222, KB375, KB481, KB538, KB568, KB569, KB571, KB578, KB585, KB591, KB605 (KB786), KB608 (KB842, KB844), KB611, KB613, KB617 to KB620, KB626 (KB852, KB853), KB627, KB633 (KB843), KB639, KB691, KB704, KB713, KB723 to KB725, KB730, KB731, KB761, KB763, KB810, KB823 (KB851), KB828 |
 | Narrowed; the manual has the remainder | KB637, KB679. KB484 is assumed to be KB621 |
 | An attempt failed | KB1; KB387, whose fix was undone; KB801, whose fix is incomplete and delays bursts |
@@ -45,7 +45,7 @@ Another of 320 s, on the fixes of restarts, had 69,860 calls, 31 takeovers and 3
 
 - On [separate machines](peak-load.md#power-losses), the last shard had a leader 17 s after a power loss of all metadata servers, where 5 s are required. Five times the data servers' capacity did not run there.
 - Spin has neither KB591's rule for progress, nor KB578's for restarts, nor that for a backlog of handshakes.
-- No independent test has seen the fixes of KB750, KB759, KB763, KB830 to KB834, KB840 to KB845 and KB850. Those of KB610, KB613, KB614, KB620, KB623 to KB625, KB632, KB636, KB656, KB678, KB679, KB731, KB733, KB745, KB766, KB767, KB780, KB800, KB811 to KB813, KB822, KB825 to KB827 and KB829 were at most read.
+- No independent test has seen the fixes of KB750, KB759, KB763, KB830 to KB834, KB840 to KB845 and KB850. Those of KB610, KB613, KB614, KB620, KB623 to KB625, KB632, KB636, KB656, KB678, KB679, KB731, KB733, KB745, KB766 to KB768, KB780, KB800, KB811 to KB813, KB822, KB825 to KB827 and KB829 were at most read.
 - KB766's fix ran with 3,000 clients [on one shard of one machine](removal-at-full-size.md), and KB613's not at full size. The simulator has no work limit for a step. Millions of files and the loss of a rack at the peak did not run.
 - The quota fixes gave `has_writable_handle` and `last_ancestor_ids` a second meaning each. Separate fields would be safer, and must come before format 7 is released. `fsck` does not recompute a usage.
 - The mutation `admit-all-revokes` applies, but was not run.

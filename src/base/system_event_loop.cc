@@ -29,6 +29,7 @@ constexpr Duration kMaxInlineDuration = 200us;
 constexpr Duration kSlowInlineDuration = 20ms;
 constexpr int kInlinePauseFactor = 16;
 constexpr Duration kMaxInlinePause = 10s;
+constexpr Duration kStopCheckInterval = 100ms;
 thread_local TimePoint inline_pause_end_time;
 
 // The loop whose callbacks the current thread is running.
@@ -73,13 +74,19 @@ class SystemEventLoop::State {
     if (thread_.joinable()) thread_.join();
 
     lock.lock();
-    stop_condition_.wait(lock,
-                         [&] { return runner_ != Runner::kCaller && running_work_count_ == 0; });
+    stop_condition_.wait(lock, [&] { return runner_ != Runner::kCaller; });
+    has_run_last_callback_ = true;
+    stop_condition_.wait(lock, [&] { return running_work_count_ == 0; });
     const auto dropped_callbacks = std::exchange(callbacks_, {});
     const auto dropped_timers = std::exchange(timers_, {});
     const auto dropped_work = std::exchange(queued_work_, {});
     timer_deadlines_.clear();
     lock.unlock();
+  }
+
+  bool has_run_last_callback() {
+    const std::lock_guard lock(mutex_);
+    return has_run_last_callback_;
   }
 
   void check_outside_loop() const {
@@ -280,6 +287,7 @@ class SystemEventLoop::State {
   // The initial value keeps callers from running callbacks before start().
   Runner runner_ = Runner::kLoopThread;
   bool is_stopped_ = false;
+  bool has_run_last_callback_ = false;
   std::deque<Callback> callbacks_;
   std::map<std::pair<TimePoint, TimerId>, Callback> timers_;
   std::unordered_map<TimerId, TimePoint> timer_deadlines_;
@@ -312,11 +320,15 @@ bool SystemEventLoop::run_and_wait(Callback callback) {
   // Destroying the promise makes the future ready, whether or not the callback ran.
   std::promise<void> promise;
   const std::future<void> future = promise.get_future();
+  const std::shared_ptr<State> state = state_;
   dispatch([&, promise = std::move(promise)] {
     std::exchange(callback, nullptr)();
     has_run = true;
   });
-  future.wait();
+  // stop() destroys the queued callbacks only after the running work, which may be this caller.
+  while (future.wait_for(kStopCheckInterval) != std::future_status::ready) {
+    if (state->has_run_last_callback()) break;
+  }
   return has_run;
 }
 

@@ -182,6 +182,23 @@ TEST_F(SystemEventLoopTest, StopWaitsForRunningWorkAndDestroysEverythingPending)
   EXPECT_EQ(resource.use_count(), 1);
 }
 
+TEST_F(SystemEventLoopTest, StopEndsTheWaitOfWorkForAQueuedCallback) {
+  std::latch work_started(1);
+  // The loop is not started, so the callback stays queued.
+  loop.offload(
+      WorkKind::kCompute,
+      [&] {
+        work_started.count_down();
+        if (!loop.run_and_wait([] { ADD_FAILURE(); })) events.push_back(1);
+      },
+      [] { ADD_FAILURE(); });
+  work_started.wait();
+  // If stop() overtakes the call, the result is the same.
+  std::this_thread::sleep_for(50ms);
+  loop.stop();
+  EXPECT_THAT(events, ElementsAre(1));
+}
+
 TEST_F(SystemEventLoopTest, StoppingOneLoopLeavesSharedPoolsUsable) {
   SystemEventLoop other_loop(pools);
   other_loop.start();
