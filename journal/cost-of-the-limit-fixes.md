@@ -72,6 +72,7 @@ The comparison with 0.5.0 also sampled the idle cluster before step 2. Its last 
 The second run of f5cce8c1 against 0.5.0 finished step 3, and reached the script's timeout of 90 s in step 4. The other five runs of that comparison took 33 to 56 s for all steps.
 No log was kept, so it is unknown whether the creation, the removal, the purge or the script's own process pool stalled. The cores waited 164 s for the host in that run, and longer in two runs of 0.5.0 that finished.
 It did not recur in the three runs against 1addd0f2. All six runs of the older commits finished.
+A later attempt with f5cce8c1 repeated step 4 with threads instead of the process pool, 19 times with 20,000 files and 69 times with 4,000. No step took over 14 s.
 
 ## Expiry of large files
 

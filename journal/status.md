@@ -48,6 +48,7 @@ Another of 320 s, on the fixes of restarts, had 69,860 calls, 31 takeovers and 3
 - No independent test has seen the fixes of KB750, KB759, KB763, KB830 to KB834, KB840 to KB845 and KB850. Those of KB610, KB613, KB614, KB620, KB623 to KB625, KB632, KB636, KB656, KB678, KB679, KB731, KB733, KB745, KB766 to KB768, KB780, KB800, KB811 to KB813, KB822, KB825 to KB827 and KB829 were at most read.
 - KB766's fix ran with 3,000 clients [on one shard of one machine](removal-at-full-size.md), and KB613's not at full size. The simulator has no work limit for a step. Millions of files and the loss of a rack at the peak did not run.
 - The quota fixes gave `has_writable_handle` and `last_ancestor_ids` a second meaning each. Separate fields would be safer, and must come before format 7 is released. `fsck` does not recompute a usage.
+- One benchmark of a tree's removal [exceeded its timeout](cost-of-the-limit-fixes.md) without a log. 88 repetitions did not.
 - The mutation `admit-all-revokes` applies, but was not run.
 - `scripts/test-kernels.sh` was not run, and restarts have not run under systemd.
 - KB560's first script passes with 0.5.0 too; `recover_leaves_gap_of_interrupted_flush.py` is deterministic.
@@ -90,6 +91,7 @@ Another of 320 s, on the fixes of restarts, had 69,860 calls, 31 takeovers and 3
 | Cold `dd`; slow nodes, against 0.5.0 | 28%; 5% | Since the fixes of lost data. Another series showed only 4% for `dd`. The cause is unknown |
 | The data servers' CPU time for writes; the reader's | 17 to 33%; 12 to 14% | The check of the digest; unknown |
 
+The fixes of limits and quotas add [20% to the CPU time of a removal with its purge](cost-of-the-limit-fixes.md). Their effect on cold opens is undecided, because that comparison was noisy.
 The whole benchmarks did not run against 9297a48a, and the limit on sibling grants was not timed on source trees.
 
 ## Speed of 0.5.0
