@@ -55,3 +55,4 @@ Three had inherited an ignored `SIGINT`, which the runner now resets. Four excee
 The serial scripts then had an idle clang-tidy beside them, as they do now. The overlap with them, the shorter ASan selection and the skip of `pin_limit_ends_session` came after that run.
 With them, a run of 1addd0f2 with empty caches took **53 minutes** on another machine with 8 cores, where 77 had been estimated.
 One [cluster check](bugs/cluster-check-is-inconclusive-under-load.md) failed in it, so 8 clusters now run at once instead of 10.
+f5cce8c1 then took 63 minutes on the first machine with a cached release build, including the 10 minutes of [a test that hung](bugs/kb768-stop-deadlocks-with-waiting-work.md). Its 5,315 other jobs passed.

@@ -56,7 +56,7 @@ Another of 320 s, on the fixes of restarts, had 69,860 calls, 31 takeovers and 3
 
 ## Weak tests
 
-- `.ci/run` takes [about 55 minutes](ci-time.md#eight-cores) on 8 cores. 35 simulated tests run there only without ASan, and seven loads are skipped. Five of them passed on 32 cores at f5cce8c1; `pin_limit_ends_session` and the load of `expire` were not repeated.
+- `.ci/run` takes [about an hour](ci-time.md#eight-cores) on 8 cores. 35 simulated tests run there only without ASan, and seven loads are skipped. Five of them passed on 32 cores at f5cce8c1; `pin_limit_ends_session` and the load of `expire` were not repeated.
 - `data_server_overload_does_not_end.py` passed its 3 runs at f5cce8c1, but had failed 3 of 12 earlier ones, and nothing addressed that (KB611).
 - The cause of [an inconclusive cluster check](bugs/cluster-check-is-inconclusive-under-load.md) is known only by exclusion.
 - No second reader has checked the runner's changes, the skips, four rewritten tests of the image prefetch, or the paused backup's `CASE=rename`.

@@ -7,7 +7,7 @@ daemon within five leases. With WITHOUT_TRIGGER=1, the mount is cut off from a f
 """
 import subprocess
 
-from harness import CAPFS, ChildCall, Result, require_condition, run_reproduction, wait_until, write_synced
+from harness import ChildCall, Result, require_condition, run_reproduction, wait_until, write_synced
 from support_data import HAS_TRIGGER
 from support_metadata import get_status
 from support_network import drop_group_packets, enter_private_network, restore_network
